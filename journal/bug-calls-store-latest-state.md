@@ -5,7 +5,7 @@
 **Cause.** The only probe asked whether the endpoint reads a block hash. One that did not was trusted with numbers, untested.
 
 **Fix.** Each batch carries the *block probe*, a call without a recipient whose code returns `NUMBER`, and on Arbitrum `arbBlockNumber()`. A later block than the requested one fails the batch.
-One probe three blocks below the head tells whether the node runs calls in a new block on top of the requested one. If it fails or shows a lower block, `NUMBER` is a parent chain's, and the probe is not used; the first version stalled there. An endpoint without the probe must accept a number, and refuse a block that does not exist.
+One probe three blocks below the head tells whether the node runs calls in a new block on top of the requested one. If it fails or shows a lower block, `NUMBER` is a parent chain's, and the probe is not used; the first version stalled there. A lagging backend also shows a lower block, which a tester used to switch the probe off, so two probes in one batch then decide. An endpoint without the probe must accept a number, and refuse a block that does not exist.
 
 | Option that lost | Why |
 |---|---|

@@ -5,7 +5,8 @@
 **Fix.** The comparison names a removed log for up to 16 blocks of a segment. The worker reads those blocks' receipts from every endpoint. If a `receiptsRoot` proves such a log, the task fails,
 the stored segment stays, and `stall_reason` says why. It costs a header and receipts for each of those blocks and endpoints, and nothing if no log is removed.
 
-An independent tester (a model) broke the first version with 25 s of errors for receipts: a failed read counted as no objection. An error or a timeout now keeps the events until some endpoint answers.
+An independent tester (a model) broke the first version with 25 s of errors for receipts: a failed read counted as no objection. The second version objected to errors and to its own timeout of 10 s. Another tester passed it with `null` receipts, and stalled it with slow ones and with a dead second endpoint.
+Now the chain decides, and not the kind of failure: where roots are usable, a removal needs the receipts, with no overall timeout. An endpoint without any then needs `history_start_block`.
 
 **Rejected.** Refusing to remove any event of a `proven` block. 0.2.0 has labeled wrong blocks as proven, and a stored branch may have been abandoned. `repair` is the remedy for both, so only fresh evidence may overrule it.
 
@@ -13,7 +14,7 @@ An independent tester (a model) broke the first version with 25 s of errors for 
 
 | | Why |
 |---|---|
-| The endpoints have the block but serve no receipts, or all forge its header too | Their answers equal those of an honest provider that corrects false stored logs, which is the command's purpose. A strict xfail shows it |
+| The chain has no usable root, or all endpoints forge the header too | Their answers equal those of an honest provider that corrects false stored logs, which is the command's purpose. A strict xfail shows it |
 | Only one removed log in each of a segment's first 16 changed blocks is checked | That bounds the calls. If all of those are false, later right ones can go with them |
 | `repair` deletes removed sources' events from its range on | Marking them as unchecked would keep them. But the automatic check at their return may remove no row, so a false one would stall that config until another `repair`. Their derived rows are now kept until `prune` |
 | `prune --inherited` beside an original that is only switched off | Nothing in the bucket tells it from one that is gone. The option is the operator's statement of that |

@@ -21,6 +21,8 @@ reading a field or a length is no exact use. In a recursive query the lineage ha
 
 **What went wrong on the way.** The generated test showed that `1e42` in a `CASE` with a fraction became a `BIGNUM` and was refused.
 An explicit cast behind an alias has the location of the reference, so it looked implicit.
+The next tester found two wrong answers in the first fix. `1 - 9995e-4` counted as a constant although its `DOUBLE` has other digits, so only an
+expression with a single constant counts now. And `1e3` became the integer 1000 in `coalesce('1.5', 1e3)`, which rounded the string, so a constant beside such a string keeps its type.
 
 **Cost.** Text formatting for each value of such an operand, and one more parse in a query whose arithmetic is rewritten.
 Over 1,000,000 rows, in CPU time and 3 runs on a busy machine: a `CASE` of `5e-1` and `1e-3` takes 1.10 to 1.16 s, against 0.80 to 0.88 s with decimals.

@@ -21,7 +21,7 @@ Their baseline is the release 311ec84, since that was installed. Each figure is 
 The first had two causes. The ancestor that a search by number had found was confirmed as common to both branches, although a late backend had answered that search. And an unlinked head was dropped beside its own unlinked descendant.
 With repeated reorgs, a fork whose searched ancestor had been refuted also ended the conflict.* One of 25 such runs is still wrong, after a failover whose samples reach only the nine late backends of ten.
 
-The fourth can only be closed by waiting for an endpoint that has answered nothing, as the baseline does. `test_hanging_endpoint_delays_a_new_term_by_at_most_a_block` forbids that wait. The wait has since been restored, and that case of the test is an expected failure.
+The fourth can only be closed by waiting for an endpoint that has answered nothing, as the baseline does. `test_hanging_endpoint_delays_a_new_term_by_at_most_a_block` forbids that wait. The wait has since been restored; the table below shows what became of the test.
 A gateway that moves to a stopped backend for good, or for 4 s at a time, gets wrong answers from both programs.
 Cases 8 and 9 of [that page](undecidable-branches.md) are also faults that were refused. They were not run here.
 

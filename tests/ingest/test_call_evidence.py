@@ -88,6 +88,23 @@ async def test_endpoint_that_answers_from_its_latest_state_serves_only_latest(no
     assert await execute_calls([node], [5], 'at = "latest"') == [compute_hash(HEAD_BLOCK)]
 
 
+@pytest.mark.slow
+async def test_lagging_backend_does_not_pass_for_the_numbers_of_a_parent_chain():
+    class Gateway(ExecutingNode):
+        probe_count = 0
+
+        async def handle_request(self, request):
+            self.probe_count += b'"to":null' in await request.read()
+            self.shift = -5 * (self.probe_count == 2)
+            return await super().handle_request(request)
+
+    outputs = []
+    with pytest.raises(RpcError, match="executes a call for block"):
+        await execute_calls([build_latest_state_node(Gateway, "all")], NUMBERS, outputs=outputs)
+
+    assert not outputs
+
+
 async def test_one_backend_with_only_the_latest_state_gives_no_output(monkeypatch):
     monkeypatch.setattr(executor, "ATTEMPTS_PER_ENDPOINT", 100)
     node = build_latest_state_node(ExecutingNode, "all", itertools.cycle([False] * 4 + [True]).__next__)

@@ -19,8 +19,8 @@ from tests.model.logs.builders import Log, build_batch
 
 EARLIER, REMOVED, LATER = (Log(number, data=bytes([number]), source_mask=1) for number in (3, 5, 7))
 PRUNED = Unavailable("no receipts are served"), [], REMOVED.block_hash
-FAILING = Unavailable("internal error", has_failed=True), [], REMOVED.block_hash
-FAILURE = "the request for its receipts fails"
+UNREAD = Unavailable("eth_getBlockReceipts: the result has no receipts"), [], REMOVED.block_hash
+"""Like an `RpcError`, it is on a chain with usable roots."""
 UNKNOWN, PROVEN = "no endpoint shows that it has that block", "receiptsRoot proves"
 
 
@@ -37,9 +37,9 @@ def build_record(logs):
         ([LATER], [PRUNED], 6, UNKNOWN),
         ([LATER], [PRUNED], 5, None),
         ([EARLIER, LATER], [PRUNED], UNSET, None),
-        ([EARLIER, LATER], [PRUNED, FAILING], UNSET, FAILURE),
-        ([EARLIER, LATER], [(RpcError("HTTP 503"), [], REMOVED.block_hash)], UNSET, FAILURE),
-        ([EARLIER, LATER], [FAILING, (Proven(), [], REMOVED.block_hash)], UNSET, None),
+        ([EARLIER, LATER], [PRUNED, UNREAD], UNSET, UNKNOWN),
+        ([EARLIER, LATER], [(RpcError("HTTP 503"), [], REMOVED.block_hash)], UNSET, UNKNOWN),
+        ([EARLIER, LATER], [UNREAD, (Proven(), [], REMOVED.block_hash)], UNSET, None),
         ([LATER], [PRUNED, (Proven(), [], REMOVED.block_hash)], UNSET, None),
         ([LATER], [(*PRUNED[:2], b"\1" * 32)], UNSET, None),
         ([LATER], [(Consistent(True), [REMOVED], REMOVED.block_hash)], UNSET, UNKNOWN),
@@ -64,7 +64,14 @@ async def test_removal_needs_evidence(
     def select_endpoint(index, _priority):
         verdict, logs, block_hash = blocks[index]
         header = SimpleNamespace(number=REMOVED.block_number, hash=block_hash, is_skipped=False)
-        return SimpleNamespace(verdict=verdict, logs=logs, get_headers=AsyncMock(return_value=[header]))
+        has_roots = blocks[index] is UNREAD or isinstance(verdict, RpcError)
+        return SimpleNamespace(
+            verdict=verdict,
+            logs=logs,
+            get_headers=AsyncMock(return_value=[header]),
+            limits=SimpleNamespace(profile=SimpleNamespace(receipt_encoding=0 if has_roots else None)),
+            definition=SimpleNamespace(receipts_root=UNSET),
+        )
 
     monkeypatch.setattr(removal_check, "fetch_verified_blocks", fetch_blocks)
     endpoints = [Endpoint("http://node", "node", history_start_block=history_start_block)] * len(blocks)

@@ -28,8 +28,6 @@ class Unavailable(Struct, frozen=True):
     decides whether that is a fault: Ethermint's failed transactions look the same."""
     has_receipts: bool = False
     """Receipts are served, but cannot be judged, so a later read will be no better."""
-    has_failed: bool = False
-    """The request got an error that may pass."""
 
 
 class Mismatch(Struct, frozen=True):

@@ -66,7 +66,6 @@ MAX_REMEMBERED_BLOCKS = 1_024
 
 _BLOCK_METHOD = "eth_getBlockReceipts"
 _OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
-_LASTING_OUTCOMES = (Outcome.PRUNED, Outcome.UNSUPPORTED_METHOD, Outcome.TOO_MANY_RESULTS)
 _NO_RECEIPTS = convert_receipts([])
 _UNREAD = Unavailable("no receipts are served")
 
@@ -379,14 +378,10 @@ class _Reader:
 
     def _record_failure(self, read: _BlockRead, method_name: str, result: CallResult) -> None:
         read.is_overloaded = result.failure is not None and result.failure.outcome in _OVERLOAD_OUTCOMES
-        has_failed = result.failure is not None and result.failure.outcome not in _LASTING_OUTCOMES
         if read.block.verdict is _UNREAD:
             cause = result.failure.message if result.failure else "the result has no receipts"
-            verdict = Unavailable(f"{method_name}: {cause}", has_failed=has_failed)
-            read.block = VerifiedBlock(read.block.header, verdict, LogBatch.empty())
-        elif has_failed and isinstance(read.block.verdict, Unavailable):
-            read.block = structs.replace(
-                read.block, verdict=structs.replace(read.block.verdict, has_failed=True)
+            read.block = VerifiedBlock(
+                read.block.header, Unavailable(f"{method_name}: {cause}"), LogBatch.empty()
             )
 
     async def _record_receipts(

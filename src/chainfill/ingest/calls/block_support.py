@@ -107,9 +107,14 @@ class BlockSupport:
         if (head := read_probed_block(result.value)) is not None:
             number = max(0, head - _CALIBRATION_DEPTH)
             result = await self._send_probe(client, build_probe_call(hex(number)))
-            # Otherwise the number is that of a parent chain, and says nothing about this one's blocks.
-            is_own_number = (shown := read_probed_block(result.value)) is not None and shown >= number
-            self.probe_offset = int(shown == number + 1 < head) if is_own_number else None
+            if (shown := read_probed_block(result.value)) is not None and shown >= number:
+                self.probe_offset = int(shown == number + 1 < head)
+            elif shown is not None and await _shows_one_block(client, number):
+                self.probe_offset = (
+                    0  # It ignores the block, and the second probe has reached a lagging backend.
+                )
+            else:
+                self.probe_offset = None  # The numbers are a parent chain's.
         elif is_final(result):
             self.probe_offset = None
         return result
@@ -128,6 +133,14 @@ def is_transient(failure: Failure) -> bool:
 
 def is_final(result: CallResult) -> bool:
     return result.failure is None or not is_transient(result.failure)
+
+
+async def _shows_one_block(client: EndpointClient, number: int) -> bool:
+    """Tell whether one backend runs the probes for `latest` and far below `number` in the same block."""
+    results = await client.call([build_probe_call("latest"), build_probe_call(hex(number // 2))], is_final)
+    if failure := results[0].failure:
+        raise BatchFailedError(failure)
+    return read_probed_block(results[0].value) == read_probed_block(results[1].value)
 
 
 async def _send_without_penalty(client: EndpointClient, call: Call) -> CallResult:

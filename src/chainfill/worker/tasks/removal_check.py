@@ -17,57 +17,55 @@ from chainfill.rpc.errors import RpcError
 from chainfill.storage.record_comparison import count_log_contents
 from chainfill.verification.verdicts import Proven, Unavailable, VerifiedBlock
 
-ENDPOINT_TIMEOUT_SECONDS = 10.0
-
 
 class _Evidence(Enum):
     NONE = auto()
-    FAILED = auto()
-    """An error or a timeout, so a retry may prove the log."""
+    UNREAD = auto()
+    """The chain has usable roots, so the receipts that were not served may prove the log."""
     ABSENT = auto()
     """The block has another hash, or its complete receipts lack the log."""
     PROVEN = auto()
     """The block's `receiptsRoot` proves the log."""
 
 
-def _judge_block(log: RemovedLog, blocks: dict[int, VerifiedBlock] | None) -> _Evidence:
-    if blocks is None:
-        return _Evidence.FAILED
-    if (block := blocks.get(log.block_number)) is None:
-        return _Evidence.NONE
+def _judge_block(log: RemovedLog, block: VerifiedBlock | None, has_roots: bool) -> _Evidence:
+    unread = _Evidence.UNREAD if has_roots else _Evidence.NONE
+    if block is None:
+        return unread
     if block.header.hash != log.block_hash:
         return _Evidence.ABSENT
     if count_log_contents(block.logs)[log.content_digest] > log.kept_count:
         return _Evidence.PROVEN if isinstance(block.verdict, Proven) else _Evidence.NONE
-    if isinstance(block.verdict, Unavailable) and block.verdict.has_failed:
-        return _Evidence.FAILED
+    if isinstance(block.verdict, Unavailable) and not block.verdict.has_receipts:
+        return unread
     return _Evidence.ABSENT if block.is_complete else _Evidence.NONE
 
 
-async def _fetch_blocks(
-    client: ChainClient, index: int, numbers: Sequence[int]
-) -> dict[int, VerifiedBlock] | None:
-    """Return, by number, the blocks whose headers the endpoint `index` serves, or None after a failure."""
-    endpoint = client.select_endpoint(index, numbers[0])
-    with contextlib.suppress(RpcError, TimeoutError):
-        async with asyncio.timeout(ENDPOINT_TIMEOUT_SECONDS):
-            headers = await endpoint.get_headers(numbers, raises_if_pruned=False)
-            served = [header for header in headers if header and not header.is_skipped]
-            return {block.header.number: block for block in await fetch_verified_blocks(endpoint, served)}
-    return None
+async def _judge_logs(client: ChainClient, index: int, logs: Sequence[RemovedLog]) -> list[_Evidence]:
+    """Return what the endpoint `index` shows for each of `logs`."""
+    numbers = sorted({log.block_number for log in logs})
+    endpoint, blocks = client.select_endpoint(index, numbers[0]), {}
+    with contextlib.suppress(RpcError):
+        headers = await endpoint.get_headers(numbers, raises_if_pruned=False)
+        served = [header for header in headers if header and not header.is_skipped]
+        blocks = {block.header.number: block for block in await fetch_verified_blocks(endpoint, served)}
+    profile = endpoint.limits.profile
+    has_roots = bool(
+        profile and profile.receipt_encoding is not None and endpoint.definition.receipts_root is not False
+    )
+    return [_judge_block(log, blocks.get(log.block_number), has_roots) for log in logs]
 
 
 async def find_removal_objection(client: ChainClient, removed_logs: Sequence[RemovedLog]) -> str | None:
     """Return why the stored logs must stay, or None if the repair may remove `removed_logs`."""
-    if not (numbers := sorted({log.block_number for log in removed_logs})):
+    if not removed_logs:
         return None
     endpoints = client.chain.endpoints
     results = await asyncio.gather(
-        *(_fetch_blocks(client, index, numbers) for index in range(len(endpoints)))
+        *(_judge_logs(client, index, removed_logs) for index in range(len(endpoints)))
     )
-    for log in removed_logs:
+    for log, *evidence in zip(removed_logs, *results, strict=True):
         number = log.block_number
-        evidence = {_judge_block(log, blocks) for blocks in results}
         if _Evidence.PROVEN in evidence:
             return (
                 f"eth_getLogs omits or alters a stored log of block {number} that its receiptsRoot proves, "
@@ -78,12 +76,7 @@ async def find_removal_objection(client: ChainClient, removed_logs: Sequence[Rem
         )
         if _Evidence.ABSENT in evidence or is_vouched:
             continue
-        if _Evidence.FAILED in evidence:
-            return (
-                f"eth_getLogs lacks a stored log of block {number}, and the request for its receipts fails, "
-                "so the stored events are kept; if this lasts, add an endpoint, or set history_start_block"
-            )
-        if not log.is_in_served_history:
+        if _Evidence.UNREAD in evidence or not log.is_in_served_history:
             return (
                 f"eth_getLogs lacks a stored log of block {number}, and no endpoint shows that it has that "
                 "block, so the stored events are kept; add an archive endpoint, or set history_start_block"

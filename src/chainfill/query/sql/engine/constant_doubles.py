@@ -30,7 +30,8 @@ class ConstantDoubles:
         self.values_by_location = {
             get_location(node): constant.value
             for node in find_nodes(tree, "CONSTANT", "FUNCTION")
-            if (constant := evaluate_constant(node))
+            # Arithmetic on several constants rounds in a DOUBLE, whose digits are then not the exact value's.
+            if len(find_nodes(node, "CONSTANT")) == 1 and (constant := evaluate_constant(node))
         }
         self._cast_locations = set(map(get_location, find_nodes(tree, "CAST")))
         self._lineage = lineage

@@ -98,7 +98,7 @@ def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> Non
                 for text in filter(_FRACTION.search, texts)
             )
         if source in _FRACTION_TYPES and target in (*_WIDE_INTEGER_TYPES, "BIGNUM"):
-            findings.integer_constants += list_constants(cast["children"])
+            findings.integer_constants += _list_integer_candidates(cast["children"])
         if (source, target) == ("DOUBLE", "BIGNUM"):
             findings.errors.append(
                 "The value is computed as a DOUBLE, which would round it before it becomes a BIGNUM. "
@@ -126,7 +126,7 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
         for source, target in _pair_types(get_type(cast["children"][0]), get_type(cast))
         if target == "DOUBLE"
     }
-    constants = [item for item in list_constants(operands) if get_type(item)["id"] == "DOUBLE"]
+    constants = [item for item in _list_integer_candidates(operands) if get_type(item)["id"] == "DOUBLE"]
     # A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too.
     if str(node.get("type")).startswith("COMPARE_") and rounded_types & _WIDE_INTEGER_TYPES:
         findings.integer_constants += constants
@@ -194,6 +194,19 @@ def list_constants(operands: list[Node], lineage: PlanLineage | None = None) -> 
     With `lineage`, also those that reach it through a column.
     """
     return [leaf for leaf in _list_sources(operands, lineage) if leaf["type"] == "VALUE_CONSTANT"]
+
+
+def list_cast_texts(operand: Node) -> list[str]:
+    """Return the strings that DuckDB casts to the type of the other constants of `operand`."""
+    casts = filter(_is_cast, _list_leaves([operand]))
+    return list_texts(list_constants([cast["children"][0] for cast in casts]))
+
+
+def _list_integer_candidates(operands: list[Node]) -> list[Node]:
+    """As an integer, the `1e3` of `coalesce('1.5', 1e3)` would round the string."""
+    return list_constants(
+        [item for item in operands if not any(map(_FRACTION.search, list_cast_texts(item)))]
+    )
 
 
 def list_final_sources(operands: list[Node], lineage: PlanLineage) -> list[Node]:

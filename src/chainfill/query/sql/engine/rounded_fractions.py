@@ -16,6 +16,7 @@ from chainfill.query.sql.engine.plan_checks import (
     PlanFindings,
     get_function_name,
     get_type,
+    list_cast_texts,
     list_constants,
     list_leaf_types,
     list_operands,
@@ -88,7 +89,9 @@ def check_fractions(tree: Node, plan: Node, lineage: PlanLineage, findings: Plan
         for operands in _pair_fields(list_operands(node)):
             if _Precision.ROUNDED in map(classifier.get_precision, operands):
                 doubles = list(filter(classifier.is_floating_point, operands))
-                findings.integer_constants += filter(_is_narrow_double, list_constants(doubles))
+                # A string takes the type of the constants beside it, and an integer type would round it.
+                numbers = [operand for operand in doubles if not list_cast_texts(operand)]
+                findings.integer_constants += filter(_is_narrow_double, list_constants(numbers))
                 if not doubles:
                     findings.errors.append(_MESSAGE)
 
