@@ -209,7 +209,7 @@ async def test_dashboard_shows_the_faults_of_a_cluster(testbed, page):
         await expect(failures).to_contain_text(["no workers on node2 since", "storage 2/3, unhealthy: node1"])
     finally:
         indexer.signal_processes(signal_number=signal.SIGCONT)
-    await expect(failures).to_have_count(0)
+    await expect(failures).to_have_text(["stalled: base"])
 
     await expect(page.locator(".chain", has_text="base").locator(".state")).to_have_text("stalled")
     await run_query(page, "sql", query)
