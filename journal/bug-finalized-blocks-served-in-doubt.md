@@ -16,5 +16,8 @@ The first three costs end once the fork or the head is over 1,024 blocks below f
 since it did not wait for the comparison of the head. The second rule at first applied within one URL too. An idle chain behind a gateway with a backend on an old fork was then refused for good, which failed an earlier tester's case.
 There the fork still needs a later timestamp, as [for other reads behind a gateway](wrong-reads-at-the-head.md).
 
+An older test expected those blocks to stay readable while a node syncs again. It still passed in most runs, by reading before the refusal began, and failed 6 of 16 side by side.
+It now expects the refusal, and that only the reorg is rolled back.
+
 **Tests.** `test_blocks_are_refused_while_all_endpoints_are_below_them_without_a_stored_hash`, `test_new_leader_disputes_blocks_beside_an_idle_branch_that_ends_below_finality`,
 `test_overruled_fork_that_wins_disputes_blocks_from_its_first_one`, `test_search_behind_a_gateway_limits_no_dispute_while_no_parent_hash_confirms_it`, `test_older_store_finalizes_no_further_block_by_the_default_depth`.

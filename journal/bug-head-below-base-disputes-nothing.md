@@ -33,4 +33,4 @@ A row counts only on a chain whose logs have the hash of their header. A new lea
 **What remains** is [case 5 of the undecidable branches](undecidable-branches.md).
 
 **Tests.** `test_heads_below_finality.py`, `test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another_branch`,
-`test_stored_row_tells_a_reorg_to_a_backfilled_block_from_a_node_that_syncs_again`.
+`test_reorg_to_a_backfilled_block_is_rolled_back_and_a_node_that_syncs_again_is_not`.

@@ -67,7 +67,7 @@ def test_stopped_backend_hides_no_replaced_block_from_the_search(testbed, last_r
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_stored_row_tells_a_reorg_to_a_backfilled_block_from_a_node_that_syncs_again(testbed, is_restarted):
+def test_reorg_to_a_backfilled_block_is_rolled_back_and_a_node_that_syncs_again_is_not(testbed, is_restarted):
     """Each chain has one endpoint, and its timestamps follow from the block numbers."""
     syncing = {
         "resync": IrregularChain(),
@@ -95,14 +95,16 @@ def test_stored_row_tells_a_reorg_to_a_backfilled_block_from_a_node_that_syncs_a
     wait_until(lambda: not is_readable(indexer, "reorg", 2_961), "the refusal", 20)
     assert is_readable(indexer, "reorg", 2_000)
     wait_for_further_polls(balancers["resync"], 16)
-    for name in syncing:
-        assert is_readable(indexer, name, 2_975)
+    for name in syncing:  # A reorg that only withdraws blocks would look the same.
+        wait_until(lambda name=name: not is_readable(indexer, name, 2_975), "the refusal", 20)
+        assert is_readable(indexer, name, 2_000)
     assert not is_readable(indexer, "reorg", 2_961)
     for name, chain in chains.items():
         chain.head_block = LOW_HEAD_BLOCK if name == "reorg" else 3_000
         chain.mine_through(3_010)
     for name, chain in chains.items():
         assert_follows_chain(indexer, name, chain)
+        assert bool(indexer.get_clients(name)[0].count_rollbacks()) == (name == "reorg")
 
 
 def test_new_log_above_the_last_stored_row_shows_a_reorg_to_a_backfilled_block(testbed):
