@@ -19,7 +19,7 @@ The first version also knew only the timestamps of the heads that its term had p
 It rolled back on that evidence too. On a chain whose time had decreased by an hour, a node that synced again then got finalized blocks discarded, on 3 of 3 chains.
 A rollback now waits for a head with a stored hash. Such a node still gets those blocks refused (`test_syncing_endpoint_disputes_nothing_if_timestamps_have_decreased`).
 
-**Rejected.** Disputing each head that falls below the base would refuse finalized blocks while a node syncs again. Storing the 512 hashes below the base costs as many calls in each backfill, and only moves the limit.
+**Rejected.** Disputing each head that falls below the base would refuse finalized blocks while a node syncs again; [a later fix](bug-finalized-blocks-served-in-doubt.md) accepts that cost. Storing the 512 hashes below the base costs as many calls in each backfill, and only moves the limit.
 
 **Cost.** Two headers from another endpoint for each comparison, at intervals that grow to 60 s while an endpoint stays below the stored hashes.
 
