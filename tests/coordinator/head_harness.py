@@ -222,7 +222,8 @@ class Leader:
     def has_backlog(self):
         return self.world.scheduler.has_unleased_blocks(self.state.definition)
 
-    async def read_last_row(self, blocks, excluded_ids=()):
+    async def read_last_row(self, blocks, is_for_rollback=False):
+        excluded_ids = self.state.unverified_records if is_for_rollback else {}
         records = (item for item in self.state.get_records(RecordKind.EVENTS) if item.id not in excluded_ids)
         rows = (row for item in records for row in self.world.read_rows(item) if row.block_number in blocks)
         return max(rows, key=lambda row: row.block_number, default=None)
