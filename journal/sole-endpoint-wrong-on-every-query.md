@@ -12,6 +12,11 @@
 tells them apart. Only block b's header, receipts or query by hash differs, and nothing singles out b. So finding the log with probability q takes calls for a share q of all blocks.
 That is the block check, and `required_assurance = "proven"` waits for it: 80 million calls for a chain of 40 million blocks, where two reads take 400,000.
 
+**Limits of the argument,** which an independent tester (a model) pointed out:
+
+- It does not cover `verification/honest_endpoint_is_added_later`. Once the honest endpoint is added, the endpoints that answer are no longer wrong alike. Refusing the saved blocks until it has rechecked them would end the wrong reads from then on. That wait is not built.
+- The 80 million calls are the cost for history. At the head it is a few calls for each new block, so those rows stay for [other reasons](wrong-reads-at-the-head.md).
+
 **Options.** A threshold, such as "check gaps that are longer than x" or "wait y seconds before the second read", moves the undetected case to x - 1 or y + 1, and costs every honest user.
 Admission already samples, and the block check already takes the least plausible gaps first. We added none.
 

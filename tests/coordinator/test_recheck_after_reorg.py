@@ -1,0 +1,70 @@
+"""After a reorg, an endpoint that trails still shows the old branch, like one that has stopped there."""
+
+import asyncio
+import math
+from types import SimpleNamespace
+
+import pytest
+
+from chainfill.coordinator.head import recheck_queries
+from chainfill.coordinator.head.recheck_queries import RecheckQueries
+from chainfill.coordinator.head.shown_heads import HeadSource
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import AppendBlocks, BlockId, ProposeDefinition, SetBase
+from chainfill.rpc.headers import BlockHeader
+from tests.coordinator.model import DEFINITION
+
+TIP_BLOCK, FORK_BLOCK = 30, 21
+BOTH_ANSWERED, SECOND_AWAITED = ({0, 1}, set()), (set(), {1})
+
+
+class Node:
+    def __init__(self, fork_block=math.inf):
+        self.fork_block, self.head_block = fork_block, TIP_BLOCK - 1
+
+    def get_hash(self, number):
+        return f"{'old' if number >= self.fork_block else 'stored'}{number}".encode()
+
+    async def get_headers(self, numbers, **_):
+        return [BlockHeader(item, self.get_hash(item), self.get_hash(item - 1), 1) for item in numbers]
+
+    async def get_tagged_header(self, _tag):
+        return (await self.get_headers([self.head_block]))[0]
+
+
+@pytest.fixture
+def second_node():
+    return Node(FORK_BLOCK)
+
+
+@pytest.fixture
+def query_block(monkeypatch, second_node):
+    """Return a function of a block number, which gives the answered and the missing endpoint indexes."""
+
+    async def query_range(*_):
+        return "logs"
+
+    nodes, state = [Node(), second_node], ChainState()
+    hashes = tuple(map(nodes[0].get_hash, range(11, TIP_BLOCK + 1)))
+    base = SetBase(BlockId(10, nodes[0].get_hash(10)))
+    state.apply(1, [ProposeDefinition(DEFINITION), base, AppendBlocks(hashes)])
+    client = SimpleNamespace(chain=SimpleNamespace(endpoints=nodes), get_head_client=nodes.__getitem__)
+    queries = RecheckQueries(state, client, [HeadSource("first", 0), HeadSource("second", 1)])
+    monkeypatch.setattr(recheck_queries, "query_range", query_range)
+
+    def query_block(number):
+        query = queries.query_due_blocks(DEFINITION, range(number, number + 1), math.inf, is_urgent=True)
+        responses = asyncio.run(query)
+        return set(responses.logs), responses.missing_indexes
+
+    return query_block
+
+
+def test_endpoint_on_the_stored_branch_answers_the_second_read(query_block, second_node):
+    second_node.fork_block = math.inf
+    assert query_block(FORK_BLOCK) == BOTH_ANSWERED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reorg-skips-second-read.md")
+def test_trailing_endpoint_is_awaited_after_a_reorg(query_block):
+    assert query_block(FORK_BLOCK) == SECOND_AWAITED
