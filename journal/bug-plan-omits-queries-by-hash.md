@@ -5,7 +5,7 @@
 **Cause.** The estimate had the headers and receipts, but none of the queries that look for system logs. The accuracy benchmark runs only the default level.
 
 **Fix.** It adds a range query for each window of blocks, and a query by hash for each block unless the chain is known to have no system logs. The tester's case
-now has an upper end of 6,726, and the backfill made 5,641. The output also says that the default backfill includes the recheck.
+now has an upper end of 6,726, and five backfills on a busy machine made 6,068 to 7,872, one of them more than that end. The output also says that the default backfill includes the recheck.
 
 **Cost.** None.
 
