@@ -77,17 +77,15 @@ class SimulatedWorker:
         self._directory = settings.scratch_directory
         hello = Hello(name, name.partition("/")[0])
         self.link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
-        self.has_joined = asyncio.Event()
         self._definition = self._namespace = None
         self._split_ids = set()
         self._commit_slots = asyncio.Semaphore(UPLOAD_BYTES // MAX_SEGMENT_BYTES)
         self._tasks, self._runs, self._frontiers = {}, {}, {}
 
-    async def prepare_joins(self, _chain_keys):
+    async def prepare_joins(self, _chain_keys, _config_digests):
         pass
 
     def build_join(self, offer):
-        self.has_joined.set()
         tasks, children = list(self._tasks.values()), LoadedChildren(0, self._frontiers)
         return JoinChain(offer.chain, offer.run_id, tasks, children), []
 
@@ -254,7 +252,7 @@ async def run_workers(settings, names, call_seconds, call_count):
             group.create_task(worker.link.run())
             group.create_task(worker.send_heartbeats())
             group.create_task(read_membership(store))
-            await worker.has_joined.wait()
+            await worker.link.has_heartbeat.wait()
 
 
 async def read_membership(store):

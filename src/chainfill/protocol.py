@@ -234,6 +234,8 @@ class Heartbeat(Struct, frozen=True, tag=2):
     """Why the worker can't save segments."""
     activity_seconds: dict[str, float] = {}
     """Totals since the worker's start, by `Activity`."""
+    held_chains: frozenset[str] = frozenset()
+    """It has tasks, open requests or unsaved findings of these, so each new leader offers them at once."""
 
 
 class CommitRequest(Struct, frozen=True, tag=3):
@@ -297,12 +299,13 @@ class ReportCall(Struct, frozen=True, tag=8):
 
 
 class LeadChain(Struct, frozen=True, tag=41):
-    """The coordinator has started to lead the chain, or has restarted it."""
+    """The coordinator leads the chain, and has a task for the worker or has found it in `held_chains`."""
 
     chain: str
     name: str
     term: int
     run_id: int
+    """Unique among the offers of one connection."""
     endpoint_labels: tuple[str, ...]
     """Permits name endpoints by index, so the worker must have the same ones."""
 
@@ -360,11 +363,22 @@ class GrantPermit(Struct, frozen=True, tag=14):
     permit: Permit
 
 
+class CoordinatorState(Struct, frozen=True):
+    """A worker reads the metadata store only if this shows that its own copies are outdated."""
+
+    table_revision: int = 0
+    config_digest: bytes = b""
+    """No later `LeadChain` is of a newer config."""
+    can_save: bool = True
+    """Its writes to the metadata store succeed, so it saves the workers' findings."""
+
+
 class LeaderHeartbeat(Struct, frozen=True, tag=15):
     awaited_blocks: AwaitedBlocks
     worker_count: int
     probed_chains: tuple[str, ...] = ()
     """Names of the chains whose endpoints the worker should call, to show whether its node reaches them."""
+    state: CoordinatorState = CoordinatorState()
 
 
 class ShedTasks(Struct, frozen=True, tag=16):

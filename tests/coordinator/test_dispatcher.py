@@ -99,20 +99,21 @@ class Leader:
         )
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits, Mock())
-        self.repairs = chain.repairs
+        self.chain, self.repairs = chain, chain.repairs
         self._dispatcher = Dispatcher(self.permits)
         serving = self._dispatcher.serve_chain(chain, chains["test"], 1)
         self.tasks = [asyncio.gather(serving, self._dispatcher.run())]
 
     def connect_worker(self, *messages, running_tasks=(), node="node"):
+        """The worker holds the chain, and joins it before it sends `messages`."""
+        heartbeat = next((item for item in messages if isinstance(item, Heartbeat)), Heartbeat(0, None))
+        holding = Heartbeat(0, None, heartbeat.activity_seconds, frozenset([DEFINITION.key]))
+        join = JoinChain(DEFINITION.key, 0, list(running_tasks))
+        return self.open_channel(holding, join, *messages, node=node)
+
+    def open_channel(self, *messages, node="node"):
         channel = ScriptedChannel()
-        channel.frames.put_nowait(
-            [
-                Hello(f"worker{len(self.tasks)}", node),
-                JoinChain(DEFINITION.key, 0, list(running_tasks)),
-                *messages,
-            ]
-        )
+        channel.frames.put_nowait([Hello(f"worker{len(self.tasks)}", node), *messages])
         self.tasks.append(asyncio.create_task(self._dispatcher.serve_worker(channel)))
         return channel
 

@@ -14,15 +14,11 @@ from chainfill.coordinator.leadership.election import ClusterView, Election
 from chainfill.coordinator.leadership.handover import PROBE_COUNT, HandoverPolicy
 from chainfill.coordinator.leadership.placement import ChainGroup
 from chainfill.coordinator.leadership.probes import PROBE_INTERVAL_SECONDS, PROBE_TIMEOUT_SECONDS, Prober
-from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.metastore.coordinators import Member
-from chainfill.metastore.manifest import AddRecord, RecordKind
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config import parse_config
-from chainfill.protocol import Heartbeat
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.transport.http import RpcTransport, TransportError, classify_http_error
-from tests.coordinator import test_dispatcher
 from tests.coordinator.head_harness import VirtualLoop, close_loops
 from tests.coordinator.test_head_simulation import Scenario, Simulation
 from tests.harness.known_issues import check_expected, mark_known_issue
@@ -161,27 +157,3 @@ def test_workers_save_finalized_blocks_that_the_leader_cannot_store():
 
     watermark = world.state.get_watermark(world.definition)
     check_expected(watermark > last_block, f"the watermark is still {watermark} after 200 blocks")
-
-
-@mark_known_issue("Each heartbeat visits every worker for every chain")
-async def test_chain_without_work_costs_its_leader_nothing_for_each_worker(monkeypatch):
-    leader, worker_count = test_dispatcher.Leader(), 200
-    records = [(RecordKind.EVENTS, 0b111), (RecordKind.CHILDREN, test_dispatcher.CHILD_SOURCES)]
-    leader.state.apply(2, [AddRecord(test_dispatcher.build_record(*item)) for item in records])
-    try:
-        await asyncio.sleep(0)
-        for channel in [leader.connect_worker(Heartbeat(4, None)) for _ in range(worker_count)]:
-            await channel.wait_for_message(test_dispatcher.LeaderHeartbeat)
-        visits = mock.create_autospec(
-            WorkerSession.count_idle_slots, side_effect=WorkerSession.count_idle_slots
-        )
-        monkeypatch.setattr(WorkerSession, "count_idle_slots", visits)
-
-        leader._dispatcher._maintain_sessions(time.monotonic())
-
-        check_expected(visits.call_count < worker_count, f"{visits.call_count} visits in one heartbeat")
-    finally:
-        for task in leader.tasks:
-            task.cancel()
-        await asyncio.wait(leader.tasks)
-        leader.permits.close()

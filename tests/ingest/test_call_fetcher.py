@@ -8,12 +8,15 @@ import msgspec
 import pytest
 
 from chainfill.coordinator.call_delegation import MAX_LOCAL_CALLS, CallDelegator
+from chainfill.coordinator.scheduling.chain_workers import ChainWorkers
+from chainfill.coordinator.scheduling.sessions import WorkerSession
+from chainfill.coordinator.scheduling.worker_pool import WorkerPool
 from chainfill.ingest.calls.fetcher import CallFetcher
 from chainfill.ingest.calls.requests import CallRequest
 from chainfill.ingest.derived import FetchRequest
 from chainfill.metastore.derived import DerivedTimeline, list_timeline_specs
 from chainfill.model.config import ConfigError
-from chainfill.protocol import CallOutputs, CancelCalls
+from chainfill.protocol import CallOutputs, CancelCalls, Hello, LeadChain
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore
 from chainfill.storage.derived_pages import DerivedReader, write_pages
@@ -83,16 +86,22 @@ async def test_precompile_is_a_result_without_a_call(tmp_path):
     assert rows["error"].to_pylist() == ["the address is a precompile", None]
 
 
-class Session:
-    def __init__(self):
-        self.messages, self.unreachable_chains, self.task_chains = asyncio.Queue(), set(), {}
-        self.channel = SimpleNamespace(send=self.messages.put_nowait)
+def connect_worker(workers, name):
+    messages = asyncio.Queue()
+    session = WorkerSession(Hello(name, "node"), SimpleNamespace(send=messages.put_nowait), None)
+    workers.pool.add_session(session)
+    workers.offer_chain(session)
+    workers.record_join(session)
+    messages.get_nowait()
+    session.messages = messages
+    return session
 
 
 async def test_another_worker_continues_after_the_last_output_of_one_that_has_left():
     client = SimpleNamespace(chain=SimpleNamespace(endpoints=()))
-    delegator, first, second = CallDelegator("chain", client), Session(), Session()
-    delegator.sessions = sessions = [first, second]
+    delegator = CallDelegator("chain", client)
+    delegator.workers = workers = ChainWorkers(LeadChain("chain", "chain", 1, 0, ()), WorkerPool())
+    first, second = connect_worker(workers, "first"), connect_worker(workers, "second")
     requests = [CallRequest(number, b"", FIRST, FACTORY) for number in range(2 * MAX_LOCAL_CALLS)]
 
     async with aclosing(delegator.execute_calls(parse_calls().calls[0], requests, 0)) as runs:
@@ -100,7 +109,9 @@ async def test_another_worker_continues_after_the_last_output_of_one_that_has_le
         task_id = (await first.messages.get()).task_id
         delegator.handle_outputs(CallOutputs("chain", task_id, [b"0", b"1"]))
         assert await next_run == [b"0", b"1"]
-        delegator.release_tasks(sessions.pop(0))
+        workers.pool.remove_session(first)
+        workers.remove_member(first)
+        delegator.release_tasks(first)
         next_run = asyncio.create_task(anext(runs))
         task = await second.messages.get()
         delegator.handle_outputs(CallOutputs("chain", task_id, [b"late"]))

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import AsyncGenerator, Collection, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from itertools import groupby
 from operator import attrgetter
 
 import msgspec
 
+from chainfill.coordinator.scheduling.chain_workers import ChainWorkers
 from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.ingest.calls.endpoint_caller import CallOutput
 from chainfill.ingest.calls.executor import ExecutorPool
@@ -30,8 +31,7 @@ MAX_LOCAL_CALLS = 32
 
 class CallDelegator:
     def __init__(self, chain_key: str, client: ChainClient) -> None:
-        self.sessions: Collection[WorkerSession] = ()
-        """A live view of the workers that have joined the chain."""
+        self.workers: ChainWorkers | None = None
         self._chain_key = chain_key
         self._client = client
         self._executors = ExecutorPool()
@@ -86,6 +86,9 @@ class CallDelegator:
         if message.task_id in self._tasks:
             self._tasks[message.task_id][1].put_nowait(message)
 
+    def has_task(self, session: WorkerSession) -> bool:
+        return any(owner is session for owner, _ in self._tasks.values())
+
     def release_tasks(self, session: WorkerSession) -> None:
         """The worker has left the chain, or cannot reach its endpoints."""
         for owner, messages in self._tasks.values():
@@ -93,16 +96,22 @@ class CallDelegator:
                 messages.put_nowait(None)
 
     def _choose_session(self) -> WorkerSession | None:
+        if (workers := self.workers) is None or not workers.pool:
+            return None
         task_counts = Counter(owner for owner, _ in self._tasks.values())
-        sessions = (item for item in self.sessions if self._chain_key not in item.unreachable_chains)
-        return min(sessions, key=lambda item: (task_counts[item], len(item.task_chains)), default=None)
+        mean_count = len(self._tasks) / len(workers.pool)
+        session = workers.find_session(lambda item: task_counts[item] <= mean_count)
+        return session or workers.find_session(lambda _: True)
 
     async def _run_task(
         self, session: WorkerSession, request: ExecuteCalls | FetchTransactions, output_count: int
     ) -> AsyncGenerator[list[CallOutput]]:
         task_id, remaining_count = request.task_id, output_count
         _, messages = self._tasks[task_id] = session, asyncio.Queue[CallOutputs | None]()
-        session.channel.send(request)
+        assert self.workers is not None
+        self.workers.send_task(
+            session, lambda: session.channel.send(request) if task_id in self._tasks else None
+        )
         try:
             while remaining_count and (message := await messages.get()) is not None:
                 if message.error is not None:

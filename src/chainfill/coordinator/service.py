@@ -37,6 +37,7 @@ from chainfill.protocol import (
     WORKER_DECODER,
     WORKER_PATH,
     Channel,
+    CoordinatorState,
     list_endpoint_labels,
 )
 from chainfill.rpc.client import RpcTransport
@@ -175,8 +176,12 @@ class Coordinator:
     def _set_view(self, view: ClusterView) -> None:
         previous, self._view = self._view, view
         self._monitor.set_view(view)
+        self._update_dispatcher_state()
         if (view.release_fence, view.table.revision) != (previous.release_fence, previous.table.revision):
             self._has_changes.set()
+
+    def _update_dispatcher_state(self) -> None:
+        self._dispatcher.set_state(CoordinatorState(self._view.table.revision, self._active.digest))
 
     async def _watch_config(self) -> None:
         while await self._active.wait_for_change():
@@ -191,6 +196,7 @@ class Coordinator:
             await asyncio.sleep(RETRY_SECONDS)
 
     def _update_chains(self, election: Election) -> None:
+        self._update_dispatcher_state()
         if self._config is not self._active.config:
             self._config = self._active.config
             self._monitor.chains = self._chains = apply_account_rates(self._config.chains.values())

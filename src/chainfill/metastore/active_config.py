@@ -6,6 +6,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import hashlib
 import hmac
 
 from chainfill.metastore.node_config import NODE_START_PREFIX, NodeStart, build_node_chains
@@ -31,6 +32,8 @@ RETRY_SECONDS = 0.2
 class ActiveConfig:
     def __init__(self, store: MetadataStore, settings: ProcessSettings, file_config: Config) -> None:
         self.config = file_config
+        self.digest = b""
+        """Of the stored value behind `config`. It is the same on every node."""
         self._store = store
         self._settings = settings
         self._file_config = file_config
@@ -56,6 +59,7 @@ class ActiveConfig:
                 in_use = await read_node_chains(self._store, key, self._settings.node, stored)
                 chains = {name: _add_stored_labels(in_use[name], chains[name], key) for name in chains}
             self.config = dataclasses.replace(self._file_config, chains=chains)
+            self.digest = hashlib.blake2b(value, digest_size=16).digest()
             register_secrets(build_log_redactions(self.config))
         self._value = value
         return self.config != previous or _list_stored_labels(self.config) != _list_stored_labels(previous)

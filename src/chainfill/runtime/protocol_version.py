@@ -1,6 +1,6 @@
 """The version of what the processes of a cluster exchange."""
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 """Rises if the previous release cannot handle the messages. 3 is chainfill 0.1.0, and 5 is 0.2.0."""
 VERSION_HEADER = "Chainfill-Protocol"
 

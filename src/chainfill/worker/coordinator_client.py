@@ -1,11 +1,13 @@
 """A worker's link to the leaders of all chains. Open commit and permit requests survive a change of leader.
 
-The worker is connected to every coordinator. One that leads a chain says so with `LeadChain`, and the
-worker *joins* the leader with the highest term. A chain's messages flow only on that connection, and only
-between its join and its release.
+The worker is connected to every coordinator, and tells them all which chains it *holds* work of. A leader
+offers its chain with `LeadChain` if the worker holds it, or before the first task. The worker *joins* the
+leader with the highest term. A chain's messages flow only on that connection, and only between its join and
+its release.
 """
 
 import asyncio
+import contextlib
 import itertools
 import random
 import ssl
@@ -31,6 +33,7 @@ from chainfill.protocol import (
     CancelTask,
     CommitRequest,
     CommitResult,
+    CoordinatorState,
     GrantPermit,
     Heartbeat,
     Hello,
@@ -52,14 +55,16 @@ from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER
 from chainfill.worker.coordinator_connection import WATCH_SECONDS, CoordinatorConnection
 from chainfill.worker.prefetched_permits import PrefetchedPermits
-from chainfill.worker.unsaved_findings import UnsavedFindings
+from chainfill.worker.unsaved_findings import SAVE_SECONDS, UnsavedFindings
 
 PERMIT_DELAY_SECONDS = 0.05
+FIRST_HEARTBEAT_TIMEOUT_SECONDS = (0.25, 1.5)
+"""The range of a random wait for the first coordinator's count of workers, which spreads the connections."""
 
 
 class LinkHandler(Protocol):
-    async def prepare_joins(self, chain_keys: Collection[str]) -> None:
-        """Read the config, since a leader may have a new one. May raise `MetadataUnavailableError`."""
+    async def prepare_joins(self, chain_keys: Collection[str], config_digests: set[bytes]) -> None:
+        """Read the config if a coordinator has another one. May raise `MetadataUnavailableError`."""
 
     def build_join(self, offer: LeadChain) -> tuple[JoinChain, list[TaskStatus]] | None:
         """Return None if the leader has other endpoints than this worker. It then makes another offer."""
@@ -101,6 +106,11 @@ class LeaderLink:
         self._keys_by_name: dict[str, str] = {}
         self._keys_by_task: dict[str, str] = {}
         self._has_offers = asyncio.Event()
+        self._table = LeaderTable()
+        self._config_digest = b""
+        self._worker_count = 0
+        """Both of the last heartbeat of any coordinator."""
+        self.has_heartbeat = asyncio.Event()
         self._requests: dict[int | str, tuple[Struct, asyncio.Future[Any]]] = {}
         self._permit_requests: dict[int, tuple[PermitRequest, float]] = {}
         """By `request_id`, with the start time."""
@@ -119,7 +129,7 @@ class LeaderLink:
             route.connection.send_later(message)
 
     def send_heartbeats(self) -> None:
-        heartbeat = self._handler.build_heartbeat()
+        heartbeat = self._build_heartbeat()
         for connection, _ in self._connections.values():
             connection.send_heartbeat(heartbeat)
 
@@ -186,44 +196,82 @@ class LeaderLink:
         ):
             group.create_task(self._join_chains())
             group.create_task(self._expire_state())
-            table = LeaderTable()
             while True:
-                table = await wait_for_table(self._store, table, self._wait_for_silence)
+                table = self._table = await wait_for_table(
+                    self._store, self._table, self._wait_for_other_table
+                )
                 for key in self._connections.keys() - table.urls.items():
                     self._connections.pop(key)[1].cancel()
-                for key in table.urls.items() - self._connections.keys():
+                added = list(table.urls.items() - self._connections.keys())
+                random.shuffle(added)
+                for key in added:
                     connection = CoordinatorConnection(
                         *key, self._hello, self._handle_message, self._close_routes
                     )
-                    self._connections[key] = connection, group.create_task(connection.run(session))
+                    running = self._run_connection(connection, session, is_first=not self._connections)
+                    self._connections[key] = connection, group.create_task(running)
+
+    async def _run_connection(
+        self, connection: CoordinatorConnection, session: aiohttp.ClientSession, is_first: bool
+    ) -> None:
+        if not is_first:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(random.uniform(*FIRST_HEARTBEAT_TIMEOUT_SECONDS)):
+                    await self.has_heartbeat.wait()
+        connection.worker_count = self._worker_count
+        await connection.run(session)
+
+    def _list_coordinator_states(self) -> list[CoordinatorState]:
+        """Of those that are not silent."""
+        connections = (connection for connection, _ in self._connections.values())
+        return [item.state for item in connections if item.state is not None and not item.is_silent()]
+
+    def _list_held_chains(self) -> frozenset[str]:
+        names = (name for name, findings in self.unsaved_findings.items() if findings)
+        keys = (
+            *self._keys_by_task.values(),
+            *map(self._keys_by_name.get, names),
+            *(self._find_chain_key(request) for request, _ in self._requests.values()),
+        )
+        return frozenset(filter(None, keys))
+
+    def _build_heartbeat(self) -> Heartbeat:
+        return replace(self._handler.build_heartbeat(), held_chains=self._list_held_chains())
 
     def _get_idle_seconds(self) -> float:
         counts = (connection.worker_count for connection, _ in self._connections.values())
         return get_leader_idle_seconds(max(counts, default=0))
 
-    async def _wait_for_silence(self) -> None:
-        """Return once a coordinator is silent, or a chain has lost its leader."""
+    async def _wait_for_other_table(self) -> None:
+        """Return once the coordinators show that the watch has missed a table, or all of them are silent."""
+        previous_revision = None
         while True:
             await asyncio.sleep(self._get_idle_seconds() * random.uniform(1, 2))
-            connections = (connection for connection, _ in self._connections.values())
-            has_leaders = self._routes and all(key in self._routes for key in self._keys_by_task.values())
-            if not has_leaders or any(connection.is_silent() for connection in connections):
+            revision = max((state.table_revision for state in self._list_coordinator_states()), default=None)
+            if revision is None or revision > self._table.revision:
                 return
+            # The watch can be ahead of the heartbeats. If that lasts, the store may have lost the table.
+            if revision < self._table.revision and revision == previous_revision:
+                return
+            previous_revision = revision if revision < self._table.revision else None
 
     async def _expire_state(self) -> None:
         while True:
             await asyncio.sleep(WATCH_SECONDS)
             self._release_prefetched_permits()
             for route in self._routes.values():
-                if route.is_accepted and not route.connection.is_silent():
+                if route.is_accepted and route.connection.has_saved_for(SAVE_SECONDS):
                     self.unsaved_findings[route.offer.name].discard_saved(route.connection.receive_time)
 
     async def _join_chains(self) -> None:
         while await self._has_offers.wait():
             self._has_offers.clear()
             routes = {key: route for key, route in self._routes.items() if not route.join_id}
+            states = [route.connection.state or CoordinatorState() for route in routes.values()]
+            if self._list_held_chains() - self._routes.keys():  # They may have been removed from the config.
+                states += self._list_coordinator_states()
             try:
-                await self._handler.prepare_joins(routes)
+                await self._handler.prepare_joins(routes, {state.config_digest for state in states})
             except MetadataUnavailableError:
                 await asyncio.sleep(self._get_idle_seconds() * random.random())
                 self._has_offers.set()
@@ -242,7 +290,7 @@ class LeaderLink:
             task_id: key for task_id, key in self._keys_by_task.items() if key != offer.chain
         }
         self._keys_by_task.update((task.id, offer.chain) for task in join.tasks)
-        connection.send_heartbeat(self._handler.build_heartbeat())
+        connection.send_heartbeat(self._build_heartbeat())
         for message in (replace(join, join_id=route.join_id), *statuses):
             connection.send(message)
         # They precede the open commit requests, whose blocks they may make suspect.
@@ -261,26 +309,21 @@ class LeaderLink:
             self._leave_chain(key)
 
     def _find_route(self, message: Struct) -> _Route | None:
+        return self._routes.get(self._find_chain_key(message) or "")
+
+    def _find_chain_key(self, message: Struct) -> str | None:
         match message:
             case ReportCall(report):
-                key = self._keys_by_name.get(report.chain)
+                return self._keys_by_name.get(report.chain)
             case AcquirePermit(_, request):
-                key = self._keys_by_name.get(request.chain)
+                return self._keys_by_name.get(request.chain)
             case RevokePrefetchedPermits(chain_name):
-                key = self._keys_by_name.get(chain_name)
-            case GrantPermit(request_key) | CommitResult(request_key):
-                return (
-                    self._find_route(self._requests[request_key][0])
-                    if request_key in self._requests
-                    else None
-                )
+                return self._keys_by_name.get(chain_name)
+            case GrantPermit(key) | CommitResult(key):
+                return self._find_chain_key(self._requests[key][0]) if key in self._requests else None
             case AssignTask(task) | AssignVerification(task):
-                key = task.chain
-            case _:
-                key = getattr(message, "chain", None) or self._keys_by_task.get(
-                    getattr(message, "task_id", "")
-                )
-        return self._routes.get(key or "")
+                return task.chain
+        return getattr(message, "chain", None) or self._keys_by_task.get(getattr(message, "task_id", ""))
 
     def _release_prefetched_permits(self, outdated_chain: str | None = None) -> None:
         for report in self._prefetched_permits.release(time.monotonic(), outdated_chain):
@@ -303,15 +346,7 @@ class LeaderLink:
                 self._terms[message.chain] = message.term
                 self._routes[message.chain] = _Route(connection, message)
         elif isinstance(message, LeaderHeartbeat):
-            names = {
-                route.offer.name
-                for route in self._routes.values()
-                if route.connection is connection and route.is_accepted
-            }
-            if names:
-                self._prefetched_permits.lifetime_seconds = get_prefetch_lifetime(message.worker_count)
-                probed_chains = tuple(names.intersection(message.probed_chains))
-                self._handler.handle_message(replace(message, probed_chains=probed_chains))
+            self._handle_heartbeat(connection, message)
         elif (route := self._find_route(message)) is not None and route.connection is connection:
             if isinstance(message, ReleaseChain):
                 self._leave_chain(message.chain)
@@ -321,9 +356,23 @@ class LeaderLink:
             elif route.is_accepted:
                 self._handle_chain_message(message)
 
+    def _handle_heartbeat(self, connection: CoordinatorConnection, heartbeat: LeaderHeartbeat) -> None:
+        if heartbeat.state.config_digest != self._config_digest:
+            self._has_offers.set()
+        self._config_digest, self._worker_count = heartbeat.state.config_digest, heartbeat.worker_count
+        self.has_heartbeat.set()
+        if not connection.has_sent_heartbeat:
+            connection.send_heartbeat(self._build_heartbeat())
+        routes = (route for route in self._routes.values() if route.connection is connection)
+        if names := {route.offer.name for route in routes if route.is_accepted}:
+            self._prefetched_permits.lifetime_seconds = get_prefetch_lifetime(heartbeat.worker_count)
+            probed_chains = tuple(names.intersection(heartbeat.probed_chains))
+            self._handler.handle_message(replace(heartbeat, probed_chains=probed_chains))
+
     def _resume_requests(self, route: _Route) -> None:
         """The same frame cancels the stale tasks, so they get no permit."""
         route.is_accepted = True
+        self._prefetched_permits.lifetime_seconds = get_prefetch_lifetime(route.connection.worker_count)
         for request, future in self._requests.values():
             if not future.done() and self._find_route(request) is route:
                 route.connection.send(request)

@@ -15,6 +15,7 @@ from chainfill.protocol import (
     MAX_MESSAGE_BYTES,
     WORKER_PATH,
     Channel,
+    CoordinatorState,
     Heartbeat,
     Hello,
     LeaderHeartbeat,
@@ -36,7 +37,7 @@ CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
 WATCH_SECONDS = 1.0
 SUSPICION_INTERVALS = 2
-"""After this much silence the worker reads who leads, in case its watch has missed an election."""
+"""After this much silence the worker no longer relies on the coordinator's last heartbeat."""
 SILENCE_INTERVALS = 7
 
 
@@ -50,6 +51,10 @@ class CoordinatorConnection:
         handle_close: Callable[["CoordinatorConnection"], None],
     ) -> None:
         self.worker_count = 0
+        self.state: CoordinatorState | None = None
+        """Of the last heartbeat of the current session."""
+        self._unsaved_time = float("-inf")
+        """When the coordinator was last unable to save."""
         self._name = name
         self._url = url
         self._hello = hello
@@ -61,6 +66,14 @@ class CoordinatorConnection:
     @property
     def receive_time(self) -> float:
         return float("-inf") if self._channel is None else self._channel.receive_time
+
+    @property
+    def has_sent_heartbeat(self) -> bool:
+        return self._sent_heartbeat is not None
+
+    def has_saved_for(self, seconds: float) -> bool:
+        """Tell whether the coordinator could save during the `seconds` before its last message."""
+        return self.receive_time - self._unsaved_time > seconds and not self.is_silent()
 
     def is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
         return time.monotonic() - self.receive_time > interval_count * get_leader_idle_seconds(
@@ -89,6 +102,7 @@ class CoordinatorConnection:
         """Connect again and again, until cancelled."""
         delay = MIN_RETRY_SECONDS
         while True:
+            await asyncio.sleep(random.uniform(0, self.worker_count / MAX_CONNECTIONS_PER_SECOND))
             try:
                 await self._run_session(session)
             except (aiohttp.ClientError, OSError) as error:
@@ -96,8 +110,7 @@ class CoordinatorConnection:
                 if (reason := self._describe_incompatibility(error)) is not None:
                     logger.error("%s", reason)
                     await asyncio.sleep(INCOMPATIBLE_RETRY_SECONDS)
-            spread_seconds = self.worker_count / MAX_CONNECTIONS_PER_SECOND
-            await asyncio.sleep(delay * random.uniform(1, 2) + random.uniform(0, spread_seconds))
+            await asyncio.sleep(delay * random.uniform(1, 2))
             delay = min(1.5 * delay, MAX_RETRY_SECONDS)
 
     def _describe_incompatibility(self, error: Exception) -> str | None:
@@ -127,7 +140,7 @@ class CoordinatorConnection:
                     await asyncio.wait([receiver], timeout=WATCH_SECONDS)
                 receiver.cancel()
         finally:
-            self._channel = None
+            self._channel = self.state = None
             channel.close()
             self._handle_close(self)
             # A paused coordinator never drains the socket.
@@ -142,7 +155,12 @@ class CoordinatorConnection:
                 max_seconds = SILENCE_INTERVALS * get_leader_idle_seconds(self.worker_count)
                 if channel.receive_time - previous_time > max_seconds:
                     return  # The frame may be from before a pause, during which the tasks have moved.
+                if self.state is not None and not self.state.can_save:
+                    self._unsaved_time = channel.receive_time
                 for message in messages:
                     if isinstance(message, LeaderHeartbeat):
-                        self.worker_count = message.worker_count
+                        self.worker_count, self.state = message.worker_count, message.state
+                        self._unsaved_time = (
+                            self._unsaved_time if self.state.can_save else channel.receive_time
+                        )
                     self._handle_message(self, message)

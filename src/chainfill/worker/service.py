@@ -130,9 +130,10 @@ class Worker:
             self._sinks.flush_due({})
             self._link.send_heartbeats()
 
-    async def prepare_joins(self, chain_keys: Collection[str]) -> None:
+    async def prepare_joins(self, chain_keys: Collection[str], config_digests: set[bytes]) -> None:
         """Permits name endpoints by index, so a task can't go on with the endpoints that it started with."""
-        await self._active.refresh()
+        if config_digests - {self._active.digest}:
+            await self._active.refresh()
         current = {chain.definition.key: chain for chain in self._active.config.chains.values()}
         outdated = {
             key: chain.definition.name

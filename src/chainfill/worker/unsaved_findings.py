@@ -9,13 +9,16 @@ from chainfill.rpc.endpoints.observations import ReadBlocks, Truncation, Unconfi
 from chainfill.rpc.endpoints.permits import CallReport, ExchangeReport, ObservationReport
 
 SAVE_SECONDS = 5.0
-"""A leader that is heard this long after a report has saved it, or else would have lost its term."""
+"""A leader that is heard this long after a report has saved it, or else would have said that it cannot."""
 
 
 class UnsavedFindings:
     def __init__(self) -> None:
         self._reports: deque[tuple[float, CallReport | RejectPortal]] = deque()
         """With the time at which each was last sent."""
+
+    def __len__(self) -> int:
+        return len(self._reports)
 
     def add_report(self, report: CallReport, now: float) -> None:
         if (findings := _extract_findings(report)) is not None:

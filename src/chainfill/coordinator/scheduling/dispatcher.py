@@ -6,12 +6,12 @@ import itertools
 import logging
 import math
 import time
-from collections import Counter
 from functools import partial
 
-import msgspec
+from msgspec.structs import replace
 
 from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.scheduling.chain_workers import ChainWorkers
 from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.coordinator.scheduling.task_assigner import (
     GROWTH_INTERVAL_SECONDS,
@@ -19,6 +19,7 @@ from chainfill.coordinator.scheduling.task_assigner import (
     TaskAssigner,
 )
 from chainfill.coordinator.scheduling.verification_assigner import VerificationAssigner
+from chainfill.coordinator.scheduling.worker_pool import WorkerPool
 from chainfill.metastore.progress import ChainProgress
 from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import (
@@ -31,6 +32,7 @@ from chainfill.protocol import (
     Channel,
     CommitRequest,
     CommitResult,
+    CoordinatorState,
     Heartbeat,
     Hello,
     JoinChain,
@@ -62,6 +64,8 @@ MAX_ADOPTION_SECONDS = 3.0
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 MIN_TICK_SECONDS = 0.02
 PROBE_INTERVAL_SECONDS = 2.0
+MAX_WITNESS_NODE_COUNT = 8
+"""The nodes without failures that call a chain's endpoints while it is open whether another is cut off."""
 FRAMES_PER_ITERATION = 32
 """A commit takes about ten iterations of the event loop, so overload must not lengthen them."""
 REVOCATION_INTERVAL_SECONDS = 1.0
@@ -71,20 +75,41 @@ REVOCATION_INTERVAL_SECONDS = 1.0
 class _ServedChain:
     """As a context, it passes an exception from a loop that serves all chains to its `serve_chain` call."""
 
-    def __init__(self, chain: ChainLeader, offer: LeadChain, permits: LocalPermitSource) -> None:
+    def __init__(self, chain: ChainLeader, workers: ChainWorkers, permits: LocalPermitSource) -> None:
         self.chain = chain
-        self.offer = offer
-        self.sessions: dict[WorkerSession, dict[str, str]] = {}
-        """Of the workers that have joined the chain, each with its `verification_chains`."""
-        self.assigner = TaskAssigner(chain, permits, self.sessions.keys())
-        self.verifier = VerificationAssigner(chain, self.sessions)
-        chain.calls.sessions = self.sessions.keys()
+        self.workers = chain.calls.workers = workers
+        self.assigner = TaskAssigner(chain, permits, workers)
+        self.verifier = VerificationAssigner(chain, workers)
         self.first_error: asyncio.Future[Exception] = asyncio.get_running_loop().create_future()
         self.worker_boundary = FaultBoundary("A worker")
         self.adoption_time = time.monotonic()
         self.adoption_deadline = self.adoption_time + (0 if chain.state.tip is None else MAX_ADOPTION_SECONDS)
         self.revocation = (0, 0.0)
         """The limits epoch and the time of the last revocation of prefetched permits."""
+
+    def has_work(self, session: WorkerSession) -> bool:
+        key = self.chain.key
+        return (
+            key in session.held_chains
+            or bool(session.list_tasks(key) or session.list_verification_tasks(key))
+            or self.chain.calls.has_task(session)
+        )
+
+    def release_tasks(self, session: WorkerSession) -> None:
+        with self:
+            for task_id in session.list_tasks(self.chain.key):
+                self.assigner.release_task(task_id)
+            for task_id in session.list_verification_tasks(self.chain.key):
+                self.verifier.release_task(task_id)
+        self.chain.calls.release_tasks(session)
+
+    def cancel_tasks(self, session: WorkerSession) -> None:
+        for task_id in (
+            *session.list_tasks(self.chain.key),
+            *session.list_verification_tasks(self.chain.key),
+        ):
+            session.channel.send(CancelTask(task_id))
+        self.release_tasks(session)
 
     def __enter__(self) -> None:
         pass
@@ -105,8 +130,9 @@ class Dispatcher:
         self._chains: dict[str, _ServedChain] = {}
         """By chain key."""
         self._chains_by_name: dict[str, _ServedChain] = {}
-        self._sessions: dict[str, WorkerSession] = {}
-        self._run_ids = itertools.count()
+        self._pool = WorkerPool()
+        self._sessions = self._pool.sessions
+        self._state = CoordinatorState()
         self._is_running = True
         self._heartbeat_time = self._probe_time = 0.0
         self._changed_chains: set[_ServedChain] = set()
@@ -120,19 +146,32 @@ class Dispatcher:
 
         The workers then keep their tasks, for the next leader to adopt.
         """
-        offer = LeadChain(chain.key, chain.name, term, next(self._run_ids), list_endpoint_labels(config))
-        served = _ServedChain(chain, offer, self._permits)
+        offer = LeadChain(chain.key, chain.name, term, 0, list_endpoint_labels(config))
+        served = _ServedChain(chain, ChainWorkers(offer, self._pool), self._permits)
         self._chains[chain.key] = self._chains_by_name[chain.name] = served
         chain.on_change = partial(self._mark_changed, served)
         for session in self._sessions.values():
-            session.channel.send(offer)
+            if chain.key in session.held_chains:
+                served.workers.offer_chain(session)
         try:
             raise await served.first_error
         finally:
             del self._chains[chain.key], self._chains_by_name[chain.name]
-            for session in self._sessions.values():
-                session.leave_chain(chain.key, chain.name)
+            chain.calls.workers = None
+            for session in list(served.workers.members):
+                self._remove_member(session, served)
                 session.channel.send(ReleaseChain(chain.key))
+
+    def set_state(self, state: CoordinatorState) -> None:
+        """The workers learn of a new config at once, since they must have it before its first offer."""
+        previous, self._state = self._state, state
+        if state.config_digest != previous.config_digest:
+            heartbeat = self._build_heartbeat()
+            for session in self._sessions.values():
+                session.send_heartbeat(heartbeat)
+
+    def _build_heartbeat(self) -> LeaderHeartbeat:
+        return LeaderHeartbeat({}, len(self._sessions), state=self._state)
 
     def get_progress(self) -> dict[str, ChainProgress]:
         progress = {}
@@ -142,7 +181,7 @@ class Dispatcher:
         return progress
 
     def count_workers(self) -> dict[str, int]:
-        return dict(Counter(session.node for session in self._sessions.values()))
+        return {node: len(sessions) for node, sessions in self._pool.sessions_by_node.items()}
 
     def _mark_changed(self, served: _ServedChain) -> None:
         self._changed_chains.add(served)
@@ -173,13 +212,15 @@ class Dispatcher:
         self._revoke_prefetched_permits(served, now)
         served.assigner.update_workers(is_heartbeat_due)
         is_adopting = now < min(served.adoption_time + ADOPTION_SECONDS, served.adoption_deadline)
-        if is_adopting or served.assigner.assign_tasks(now, is_heartbeat_due):
+        if served.workers.send_due_tasks() or is_adopting:
             self._mark_changed(served)
-        if not is_adopting:
-            if is_heartbeat_due:
-                served.assigner.rebalance_tasks()
-            served.verifier.leader_count = self.leader_count
-            served.verifier.assign_tasks(now)
+            return
+        has_further_tasks = served.assigner.assign_tasks(now, is_heartbeat_due)
+        if is_heartbeat_due:
+            served.assigner.rebalance_tasks()
+        served.verifier.leader_count = self.leader_count
+        if served.verifier.assign_tasks(now) or has_further_tasks:
+            self._mark_changed(served)
 
     async def serve_worker(self, channel: Channel[WorkerMessage]) -> None:
         """Handle one connection until it ends, falls silent or the dispatcher stops."""
@@ -217,7 +258,7 @@ class Dispatcher:
                     with served:
                         if isinstance(message, JoinChain):
                             self._join_chain(session, served, message)
-                        elif session in served.sessions:
+                        elif served.workers.has_joined(session):
                             self._handle_chain_message(session, served, message)
         return session
 
@@ -246,61 +287,61 @@ class Dispatcher:
     def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
         if hello.name in self._sessions:
             self._close_session(self._sessions[hello.name])
-        session = self._sessions[hello.name] = WorkerSession(hello, channel, self._permits)
-        session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
-        for served in self._chains.values():
-            channel.send(served.offer)
+        session = WorkerSession(hello, channel, self._permits)
+        self._pool.add_session(session)
+        session.send_heartbeat(self._build_heartbeat())
         return session
 
     def _join_chain(self, session: WorkerSession, served: _ServedChain, join: JoinChain) -> None:
-        if join.run_id != served.offer.run_id:
+        if not served.workers.is_offer_open(session, join.run_id):
             return
-        self._leave_chain(session, served)
+        if served.workers.has_joined(session):
+            served.release_tasks(session)
+            session.leave_chain(served.chain.key, served.chain.name)
         session.join_chain(join, served.chain.state)
-        served.sessions[session] = session.verification_chains
+        served.workers.record_join(session)
         session.channel.send(AcceptJoin(join.chain, join.join_id))
         for task in join.tasks:
             served.adoption_time = time.monotonic()
             if not served.assigner.adopt_task(session, task):
                 session.channel.send(CancelTask(task.id))
-        served.assigner.idle_sessions.add(session)
         self._mark_changed(served)
 
-    def _leave_chain(self, session: WorkerSession, served: _ServedChain) -> None:
-        if session not in served.sessions:
-            return
-        chain = served.chain
-        with served:
-            for task_id in [task_id for task_id, key in session.task_chains.items() if key == chain.key]:
-                served.assigner.release_task(task_id)
-            for task_id in [
-                task_id for task_id, key in session.verification_chains.items() if key == chain.key
-            ]:
-                served.verifier.release_task(task_id)
-        del served.sessions[session]
-        chain.calls.release_tasks(session)
-        session.leave_chain(chain.key, chain.name)
+    def _remove_member(self, session: WorkerSession, served: _ServedChain) -> None:
+        served.workers.remove_member(session)
+        session.leave_chain(served.chain.key, served.chain.name)
+        self._pool.update_session(session)
 
     def _close_session(self, session: WorkerSession) -> None:
-        session.capacity = 0
-        for served in self._chains.values():
-            self._leave_chain(session, served)
-        if self._sessions.get(session.name) is session:
-            del self._sessions[session.name]
+        self._pool.remove_session(session)
+        for served in [self._chains[key] for key in session.offered_chains]:
+            served.release_tasks(session)
+            self._remove_member(session, served)
 
     def _handle_session_message(self, session: WorkerSession, message: WorkerMessage) -> None:
         match message:
             case CancelPermit(request_id):
                 session.permits.cancel_request(request_id)
-            case Heartbeat(capacity, error, activity_seconds):
-                for activity, seconds in session.advance_activities(activity_seconds).items():
-                    self.worker_seconds[activity] = self.worker_seconds.get(activity, 0) + seconds
-                if capacity > session.capacity:
-                    for served in self._chains.values():
-                        served.assigner.idle_sessions.add(session)
-                        self._mark_changed(served)
-                session.capacity = capacity
-                session.set_error(error)
+            case Heartbeat():
+                self._handle_heartbeat(session, message)
+
+    def _handle_heartbeat(self, session: WorkerSession, heartbeat: Heartbeat) -> None:
+        for activity, seconds in session.advance_activities(heartbeat.activity_seconds).items():
+            self.worker_seconds[activity] = self.worker_seconds.get(activity, 0) + seconds
+        has_grown, could_fetch = heartbeat.capacity > session.capacity, session.can_fetch
+        session.capacity, session.held_chains = heartbeat.capacity, heartbeat.held_chains
+        session.set_error(heartbeat.error)
+        for key in session.held_chains - session.offered_chains:
+            if key in self._chains:
+                self._chains[key].workers.offer_chain(session)
+        for key in session.offered_chains if has_grown else ():
+            self._chains[key].workers.add_idle_member(session)
+            self._mark_changed(self._chains[key])
+        if session.can_fetch != could_fetch:
+            self._pool.update_session(session)
+            if self._pool.empty_sessions == {session}:  # Chains without a lease may have waited for it.
+                for served in self._chains.values():
+                    self._mark_changed(served)
 
     def _handle_chain_message(
         self, session: WorkerSession, served: _ServedChain, message: WorkerMessage
@@ -318,7 +359,7 @@ class Dispatcher:
                 self._mark_changed(served)
             case CommitRequest():
                 assigner.submit_commit_request(
-                    message, partial(_send_commit_result, session, message.record.id)
+                    message, partial(_finish_commit, served, session, message.record.id)
                 )
             case TaskFinished(task_id, error) if task_id in session.task_chains:
                 if error is not None:
@@ -344,7 +385,7 @@ class Dispatcher:
         revoked_epoch, revocation_time = served.revocation
         if epoch > revoked_epoch and now - revocation_time >= REVOCATION_INTERVAL_SECONDS:
             served.revocation = (epoch, now)
-            for session in served.sessions:
+            for session in served.workers.members:
                 session.permits.revoke_outdated_permits(served.chain.name, epoch)
 
     def _maintain_sessions(self, now: float) -> None:
@@ -356,56 +397,66 @@ class Dispatcher:
         awaited_sessions: set[WorkerSession] = set()
         for key, served in self._chains.items():
             with served:
-                self._move_unreachable_tasks(served)
+                self._maintain_members(served, now)
                 if served.chain.scheduler.leases:
                     blocks[key] = served.chain.list_awaited_blocks()
                 awaited_sessions |= served.assigner.check_awaited_tasks(blocks.get(key, []), now)
-                served.assigner.idle_sessions.rebuild(served.sessions)
-                served.chain.committer.worker_count = len(served.sessions)
-        heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
+        heartbeat = self._build_heartbeat()
         for session in self._sessions.values():
-            if session in awaited_sessions or session.needs_heartbeat(heartbeat.worker_count, now):
-                session.send_heartbeat(heartbeat)
+            if session in awaited_sessions or session.needs_heartbeat(heartbeat, now):
+                own_blocks = {key: blocks[key] for key in session.offered_chains if key in blocks}
+                session.send_heartbeat(replace(heartbeat, awaited_blocks=own_blocks))
         if now - self._probe_time >= PROBE_INTERVAL_SECONDS:
             self._probe_time = now
-            self._request_probes(heartbeat)
+            for served in self._chains.values():
+                with served:
+                    self._request_probes(served)
 
-    def _request_probes(self, heartbeat: LeaderHeartbeat) -> None:
-        """Have each node whose calls fail call the endpoints, and until it is cut off the others too."""
-        sessions = {session.node: session for session in self._sessions.values()}
-        undecided_chains = {
-            name
-            for name in self._chains_by_name
-            for node in (LEADER_PROCESS, *sessions)
-            if self._permits.is_node_suspect(name, node)
-            and (node == LEADER_PROCESS or not self._permits.reachability[name].is_cut_off(node))
-        }
-        for node, session in sessions.items():
-            names = tuple(
-                name
-                for name in self._chains_by_name
-                if name in undecided_chains or self._permits.is_node_suspect(name, node)
+    def _maintain_members(self, served: _ServedChain, now: float) -> None:
+        workers = served.workers
+        self._move_unreachable_tasks(served)
+        for session in workers.expire_offers(now):
+            logger.warning("Worker %s does not join chain %s", session.name, served.chain.name)
+            served.release_tasks(session)
+        for session in workers.list_unused_members(now, served.has_work):
+            self._remove_member(session, served)
+            session.channel.send(ReleaseChain(served.chain.key))
+        workers.rebuild_idle_members()
+        served.chain.committer.worker_count = len(workers.members)
+
+    def _request_probes(self, served: _ServedChain) -> None:
+        """Have each node whose calls fail call the endpoints, and until it is cut off some others too."""
+        name, sessions = served.chain.name, self._pool.sessions_by_node
+
+        def send_request(session: WorkerSession) -> None:
+            session.send_heartbeat(replace(self._build_heartbeat(), probed_chains=(name,)))
+
+        suspects = self._permits.list_suspect_nodes(name)
+        nodes = [node for node in suspects if node in sessions]
+        if LEADER_PROCESS in suspects or not all(map(self._permits.reachability[name].is_cut_off, nodes)):
+            nodes += itertools.islice(
+                (node for node in sessions if node not in suspects), MAX_WITNESS_NODE_COUNT
             )
-            if names:
-                session.send_heartbeat(msgspec.structs.replace(heartbeat, probed_chains=names))
+        for node in nodes:
+            served.workers.send_task(sessions[node][-1], partial(send_request, sessions[node][-1]))
 
     def _move_unreachable_tasks(self, served: _ServedChain) -> None:
         """Take the chain's tasks from the nodes that can't reach its endpoints, if another node is left."""
-        key, reachability = served.chain.key, self._permits.reachability[served.chain.name]
-        has_alternative = not all(reachability.is_cut_off(session.node) for session in served.sessions)
-        for session in served.sessions:
-            if not (has_alternative and reachability.is_cut_off(session.node)):
-                session.unreachable_chains.discard(key)
-            elif key not in session.unreachable_chains:
-                session.unreachable_chains.add(key)
-                served.chain.calls.release_tasks(session)
-                logger.warning(
-                    "Worker %s cannot reach the endpoints of chain %s; moving its tasks",
-                    session.name,
-                    served.chain.name,
-                )
-                for task_id in [task_id for task_id, chain in session.task_chains.items() if chain == key]:
-                    served.assigner.cancel_task(task_id)
+        name, workers, sessions = served.chain.name, served.workers, self._pool.sessions_by_node
+        nodes = set(
+            filter(self._permits.reachability[name].is_cut_off, self._permits.list_suspect_nodes(name))
+        )
+        previous_nodes = workers.unreachable_nodes
+        workers.unreachable_nodes = nodes if any(node not in nodes for node in sessions) else set()
+        for node in workers.unreachable_nodes:
+            for session in sessions.get(node, ()):
+                if node not in previous_nodes:
+                    logger.warning(
+                        "Worker %s cannot reach the endpoints of chain %s; moving its tasks",
+                        session.name,
+                        name,
+                    )
+                served.cancel_tasks(session)
 
     def _check_sessions(self, now: float) -> None:
         """Take tasks from workers that are silent, or can't save while others can."""
@@ -427,10 +478,17 @@ class Dispatcher:
         for served in self._chains.values():
             served.assigner.is_storage_down = is_outage
             served.chain.worker_error = served.worker_boundary.failure_reason
-            if not served.sessions:
+            if not self._sessions:
                 served.chain.stall_detector.record_failure("no worker is connected to the leader", now)
             elif error is not None:
                 served.chain.stall_detector.record_failure(f"no worker can save segments: {error}", now)
+
+
+def _finish_commit(
+    served: _ServedChain, session: WorkerSession, record_id: str, rejection_reason: str | None
+) -> None:
+    served.verifier.request_search()
+    _send_commit_result(session, record_id, rejection_reason)
 
 
 def _send_commit_result(session: WorkerSession, record_id: str, rejection_reason: str | None) -> None:

@@ -1,11 +1,9 @@
 """The leader's side of one worker's connection."""
 
-import heapq
 import itertools
 import math
 import time
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -18,6 +16,7 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.protocol import (
     ChainUpdate,
     Channel,
+    CoordinatorState,
     Hello,
     JoinChain,
     LeaderHeartbeat,
@@ -57,16 +56,34 @@ class WorkerSession:
         """Tasks per chain, so that a chain whose provider hangs can't occupy the others' slots."""
         self.error: str | None = None
         self.error_time = 0.0
-        self.unreachable_chains: set[str] = set()
-        """Its node gets no response from their endpoints, while another node does."""
+        self.held_chains: frozenset[str] = frozenset()
+        """As of its last `Heartbeat`."""
+        self.offered_chains: set[str] = set()
+        self.offer_ids = itertools.count()
         self.task_chains: dict[str, str] = {}
         self.fetching_tasks: defaultdict[str, set[str]] = defaultdict(set)
         """By chain. A task that only waits for a frontier or a commit takes no slot."""
         self.verification_chains: dict[str, str] = {}
         """Like `task_chains`, for the verification tasks."""
         self._known_worker_count = 0
-        self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
+        self._known_coordinator_state = CoordinatorState()
+        self._known: dict[str, _KnownState] = {}
+        """Of the chains that it has joined."""
         self._activity_seconds: dict[str, float] | None = None
+
+    @property
+    def task_count(self) -> int:
+        return len(self.task_chains) + len(self.verification_chains)
+
+    @property
+    def can_fetch(self) -> bool:
+        return self.capacity > 0 and not self.error
+
+    def list_tasks(self, chain_key: str) -> list[str]:
+        return [task_id for task_id, key in self.task_chains.items() if key == chain_key]
+
+    def list_verification_tasks(self, chain_key: str) -> list[str]:
+        return [task_id for task_id, key in self.verification_chains.items() if key == chain_key]
 
     def advance_activities(self, totals: dict[str, float]) -> dict[str, float]:
         """Return the growth of `totals` since the last call. The first ones precede this session."""
@@ -83,7 +100,6 @@ class WorkerSession:
 
     def leave_chain(self, chain_key: str, chain_name: str) -> None:
         self.permits.cancel_chain(chain_name)
-        self.unreachable_chains.discard(chain_key)
         self.fetching_tasks.pop(chain_key, None)
         self._known.pop(chain_key, None)
         for chain_keys in self.task_chains, self.verification_chains:
@@ -96,23 +112,26 @@ class WorkerSession:
         self.error = error
 
     def count_idle_slots(self, chain: str) -> int:
-        is_blocked = self.error or chain in self.unreachable_chains or chain not in self._known
-        return 0 if is_blocked else self.capacity - len(self.fetching_tasks[chain])
+        return 0 if self.error else self.capacity - len(self.fetching_tasks.get(chain, ()))
 
-    def needs_heartbeat(self, worker_count: int, now: float) -> bool:
+    def needs_heartbeat(self, heartbeat: LeaderHeartbeat, now: float) -> bool:
         """The worker's intervals follow `worker_count`, so a busy worker must learn of a change too."""
-        is_idle = now - self.channel.send_time > get_leader_idle_seconds(worker_count)
-        return is_idle or not math.isclose(
-            worker_count, self._known_worker_count, rel_tol=WORKER_COUNT_TOLERANCE
+        return (
+            now - self.channel.send_time > get_leader_idle_seconds(heartbeat.worker_count)
+            or heartbeat.state != self._known_coordinator_state
+            or not math.isclose(
+                heartbeat.worker_count, self._known_worker_count, rel_tol=WORKER_COUNT_TOLERANCE
+            )
         )
 
     def send_heartbeat(self, heartbeat: LeaderHeartbeat) -> None:
-        self._known_worker_count = heartbeat.worker_count
+        self._known_worker_count, self._known_coordinator_state = heartbeat.worker_count, heartbeat.state
         self.channel.send(heartbeat)
 
     def send_update(self, chain: str, state: ChainState, last_block: int) -> int:
         """Send what the worker lacks for a task that ends at `last_block`. Return the number of records."""
-        known = self._known[chain]
+        if (known := self._known.get(chain)) is None:
+            return 0  # It gets all with its first task, once it has joined.
         definitions = [item for item in state.definitions if item.version not in known.versions]
         has_changed = (
             bool(definitions)
@@ -166,38 +185,3 @@ class WorkerSession:
             known.branch_epoch, known.object_generation = state.branch_epoch, state.object_generation
             known.versions.update(definition.version for definition in definitions)
         return len(records)
-
-
-class IdleQueue:
-    """The sessions with a free slot for one chain, least loaded first. Entries may be outdated."""
-
-    def __init__(self, chain: str) -> None:
-        self._chain = chain
-        self._heap: list[tuple[int, int, WorkerSession]] = []
-        self._members: set[WorkerSession] = set()
-        self._order = itertools.count()
-
-    def __len__(self) -> int:
-        return len(self._members)
-
-    def add(self, session: WorkerSession) -> None:
-        self._members.add(session)
-        heapq.heappush(self._heap, (len(session.task_chains), next(self._order), session))
-
-    def rebuild(self, sessions: Iterable[WorkerSession]) -> None:
-        self._heap, self._members = [], set()
-        for session in sessions:
-            if session.count_idle_slots(self._chain) > 0:
-                self.add(session)
-
-    def peek(self) -> WorkerSession | None:
-        while self._heap:
-            task_count, _, session = self._heap[0]
-            is_idle = session.count_idle_slots(self._chain) > 0
-            if is_idle and task_count >= len(session.task_chains):
-                return session
-            heapq.heappop(self._heap)
-            self._members.discard(session)
-            if is_idle:
-                self.add(session)
-        return None

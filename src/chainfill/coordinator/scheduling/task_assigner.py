@@ -2,11 +2,13 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
+from functools import partial
 
 from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.scheduling.chain_workers import MAX_CHILD_RECORDS_PER_TICK, ChainWorkers
 from chainfill.coordinator.scheduling.scheduler import Lease
-from chainfill.coordinator.scheduling.sessions import IdleQueue, WorkerSession
+from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.coordinator.scheduling.task_sizer import MAX_UNGATED_TASK_BYTES, BackfillLoad
 from chainfill.metastore.manifest import RecordKind
 from chainfill.protocol import AssignTask, CancelTask, CommitRequest, ShedTasks, SplitTask, Task, TaskStatus
@@ -19,8 +21,6 @@ SAVE_TIMEOUT_SECONDS = 15.0
 GROWTH_INTERVAL_SECONDS = 0.1
 """Between splits, and under a rate limit between additional tasks, so that each shows its effect first."""
 MAX_TASKS_PER_TICK = 200
-MAX_CHILD_RECORDS_PER_TICK = 10_000
-"""A worker's first task comes with all child records below it, and hundreds of workers can start at once."""
 MAX_WAITING_PERMITS = 3
 """With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
 WAITING_BYTES_PER_WORKER = 256 << 20
@@ -29,17 +29,14 @@ MIN_WAITING_BYTES = 2 * MAX_UNGATED_TASK_BYTES
 
 
 class TaskAssigner:
-    def __init__(
-        self, chain: ChainLeader, permits: LocalPermitSource, sessions: Collection[WorkerSession]
-    ) -> None:
-        """`sessions` is a live view of the connected workers."""
+    def __init__(self, chain: ChainLeader, permits: LocalPermitSource, workers: ChainWorkers) -> None:
         self.chain = chain
-        self.idle_sessions = IdleQueue(chain.key)
         self.is_storage_down = False
         """No worker can save, so moving a task would only discard its logs."""
         self._scheduler = chain.scheduler
         self._permits = permits
-        self._sessions = sessions
+        self._workers = workers
+        self._pool = workers.pool
         self._owners: dict[str, WorkerSession] = {}
         """By task id."""
         self._adopted_ids: set[str] = set()
@@ -58,6 +55,7 @@ class TaskAssigner:
         if is_adopted := self._scheduler.adopt_task(task):
             self._adopted_ids.add(task.id)
             self._bind_task(session, task)
+            session.send_update(self.chain.key, self.chain.state, task.last_block)
         return is_adopted
 
     def update_task(self, status: TaskStatus) -> None:
@@ -89,6 +87,7 @@ class TaskAssigner:
         del session.task_chains[task_id]
         self._adopted_ids.discard(task_id)
         self._free_slot(session, task_id)
+        self._pool.update_session(session)
         self._scheduler.release_task(task_id, is_finished)
         self.chain.on_change()
 
@@ -137,17 +136,15 @@ class TaskAssigner:
     def assign_tasks(self, now: float, considers_merges: bool) -> bool:
         """Return whether only the pace of assignments held a task back."""
         chain, scheduler = self.chain, self._scheduler
-        if not chain.state.definitions or not (
-            considers_merges
-            or scheduler.leases
-            or scheduler.repairs.has_requests
-            or self._has_unleased_blocks()
-        ):
+        if not chain.state.definitions:
+            return False
+        has_work = bool(scheduler.leases) or scheduler.repairs.has_requests or self._has_unleased_blocks()
+        if not (has_work or considers_merges):
             return False
         load = BackfillLoad(
             self._permits.has_rate_limit(chain.name),
             self._permits.is_backfill_paced(chain.name),
-            len(self._sessions),
+            len(self._pool),
             len(scheduler.leases),
             scheduler.count_remaining_blocks(),
             scheduler.call_count,
@@ -162,13 +159,17 @@ class TaskAssigner:
         task_ids = scheduler.find_costly_discovery(None if saving_ids else load.range_cap)
         for task_id in {*task_ids, *scheduler.find_excess_tasks(load.range_cap)} - saving_ids:
             self.cancel_task(task_id)
-        if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
+        if (
+            considers_merges
+            and (session := self._workers.find_idle_session())
+            and (task := chain.lease_merge())
+        ):
             self._assign_task(session, task)
-        if considers_merges and scheduler.repairs.has_requests and self.idle_sessions.peek() is None:
+        if considers_merges and scheduler.repairs.has_requests and self._workers.find_idle_session() is None:
             self._assign_children_repair()
         self._assign_portal_tasks()
         self._request_splits(scheduler.choose_oversized_tasks())
-        return self._fill_idle_slots(now)
+        return has_work and self._fill_idle_slots(now)
 
     def rebalance_tasks(self) -> None:
         """Near the end, a worker can hold many tasks that are each too short to split."""
@@ -176,7 +177,7 @@ class TaskAssigner:
             return
         leases = self._scheduler.leases.items()
         counts = Counter(self._owners[task_id] for task_id, lease in leases if lease.status.is_fetching)
-        empty_count = len(self._sessions) - len(counts)
+        empty_count = len(self._pool) - len(counts)
         for session, task_count in counts.most_common():
             if (count := min(task_count // 2, empty_count)) == 0:
                 break
@@ -192,8 +193,8 @@ class TaskAssigner:
             ):
                 self.cancel_task(task_id)
         leases = scheduler.list_portal_leases() if portal.blocks else []
-        for _ in range(portal.count_streams(len(self._sessions)) - len(leases)):
-            if (session := self.idle_sessions.peek()) is None:
+        for _ in range(portal.count_streams(len(self._pool)) - len(leases)):
+            if (session := self._workers.find_idle_session()) is None:
                 return
             if (task := self.chain.lease_portal_task()) is None:
                 split_id = portal.choose_split(lease.status for lease in leases)
@@ -205,17 +206,13 @@ class TaskAssigner:
 
     def _assign_children_repair(self) -> None:
         """Exceed a worker's capacity, since the tasks in all slots may wait for the damaged children."""
-        sessions = [
-            session
-            for session in self._sessions
-            if session.capacity and not session.error and self.chain.key not in session.unreachable_chains
-        ]
+        session = self._workers.find_session(lambda item: item.can_fetch)
         if (
-            sessions
+            session
             and self.chain.state.objects.namespace
             and (task := self._scheduler.lease_children_repair())
         ):
-            self._assign_task(min(sessions, key=lambda session: len(session.task_chains)), task)
+            self._assign_task(session, task)
 
     def _fill_idle_slots(self, now: float) -> bool:
         """Return whether only the pace of assignments held a task back."""
@@ -235,11 +232,9 @@ class TaskAssigner:
             new_count = int(scheduler.has_gap_below_leases())
         child_record_count = 0
         for _ in range(new_count):
-            if (session := self.idle_sessions.peek()) is None:
+            if (session := self._workers.find_idle_session()) is None:
                 return False
-            task = self.chain.lease_task(
-                max(WAITING_BYTES_PER_WORKER * len(self._sessions), MIN_WAITING_BYTES)
-            )
+            task = self.chain.lease_task(max(WAITING_BYTES_PER_WORKER * len(self._pool), MIN_WAITING_BYTES))
             if task is None:
                 if is_growth_due and self._permits.has_spare_rate(self.chain.name):
                     self._growth_time = now + scheduler.get_scan_interval()
@@ -255,16 +250,14 @@ class TaskAssigner:
 
     def _split_for_idle_workers(self) -> None:
         """A worker declines a split that costs many calls, unless it is forced."""
-        scheduler = self._scheduler
-        empty_count = sum(
-            session.count_idle_slots(self.chain.key) > 0 and not any(session.fetching_tasks.values())
-            for session in self._sessions
-        )
+        scheduler, empty_count = self._scheduler, self._workers.count_empty_sessions()
         if empty_count and scheduler.sizer.is_large_backfill:
             count = empty_count - sum(lease.is_splitting for lease in scheduler.leases.values())
             self._request_splits(scheduler.choose_splits(count, True, is_forced=True), is_forced=True)
         else:
-            self._request_splits(scheduler.choose_splits(len(self.idle_sessions), empty_count > 0))
+            self._request_splits(
+                scheduler.choose_splits(self._workers.count_idle_sessions(), empty_count > 0)
+            )
 
     def _has_unleased_blocks(self) -> bool:
         return any(map(self._scheduler.has_unleased_blocks, self.chain.state.definitions))
@@ -289,18 +282,27 @@ class TaskAssigner:
 
     def _assign_task(self, session: WorkerSession, task: Task) -> int:
         """Return the number of child records sent with `task`."""
-        child_record_count = self._bind_task(session, task)
+        self._bind_task(session, task)
+        return self._workers.send_task(session, partial(self._send_task, task))
+
+    def _send_task(self, task: Task) -> int:
+        if (session := self._owners.get(task.id)) is None:
+            return 0
+        child_record_count = session.send_update(self.chain.key, self.chain.state, task.last_block)
         session.channel.send(AssignTask(task, self.chain.state.last_entry))
+        # The worker has ignored a request for a split that came before the task.
+        self._scheduler.leases[task.id].is_splitting = False
         return child_record_count
 
-    def _bind_task(self, session: WorkerSession, task: Task) -> int:
+    def _bind_task(self, session: WorkerSession, task: Task) -> None:
         self._owners[task.id] = session
         session.task_chains[task.id] = self.chain.key
         session.fetching_tasks[self.chain.key].add(task.id)
-        return session.send_update(self.chain.key, self.chain.state, task.last_block)
+        self._pool.update_session(session)
 
     def _free_slot(self, session: WorkerSession, task_id: str) -> None:
         if task_id in (task_ids := session.fetching_tasks[self.chain.key]):
             task_ids.remove(task_id)
-            self.idle_sessions.add(session)
+            self._pool.update_session(session)
+            self._workers.add_idle_member(session)
             self._finished_count += 1

@@ -113,9 +113,9 @@ class LocalPermitSource:
         """Forget what an endpoint's responses have shown about its logs since `copy_findings`."""
         self._pool.restore_findings(chain, endpoint_index, saved)
 
-    def is_node_suspect(self, chain: str, node: str) -> bool:
-        """Whether the calls of `node` have been failing for a while."""
-        return self.reachability[chain].is_suspect(node, self._loop.time())
+    def list_suspect_nodes(self, chain: str) -> list[str]:
+        """Return the nodes whose calls have been failing for a while."""
+        return self.reachability[chain].list_suspect_nodes(self._loop.time())
 
     def get_node_pause_seconds(self, chain: str, node: str) -> float:
         """Return how long the requests of `node` must wait before they are enqueued."""

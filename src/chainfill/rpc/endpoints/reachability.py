@@ -104,6 +104,10 @@ class Reachability:
             node in self._outages and now - self._outages[node].start_time >= SUSPICION_SECONDS
         )
 
+    def list_suspect_nodes(self, now: float) -> list[str]:
+        """They include those that are cut off."""
+        return [node for node in self._outages.keys() | self._refusals.keys() if self.is_suspect(node, now)]
+
     def has_own_limit(self, node: str) -> bool:
         """Tell whether only `node` is refused, so that its refusals say nothing about the shared rate."""
         refusals = self._refusals.get(node)
