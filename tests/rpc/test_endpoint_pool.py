@@ -279,6 +279,18 @@ def test_spares_are_granted_only_at_a_high_rate_with_no_known_limit():
     assert driver.acquire(prefetch_count=5).prefetch_count == 0
 
 
+@pytest.mark.parametrize("endpoint_index", [None, 0])
+def test_first_rate_limit_revokes_the_prefetched_permits(endpoint_index):
+    driver = Driver(build_chain())
+    raise_rate(driver)
+    permit = driver.acquire(prefetch_count=5, endpoint_index=endpoint_index)
+    epoch = driver.pool.get_limits_epoch("test")
+    assert permit.prefetch_count == 5
+    driver.finish(permit, Outcome.RATE_LIMITED, refused_count=1, retry_after=1)
+    assert driver.pool.get_limits_epoch("test") > epoch
+    assert driver.acquire(prefetch_count=5, endpoint_index=endpoint_index).prefetch_count == 0
+
+
 def test_endpoint_with_pruned_history_grants_no_spares():
     driver = Driver(build_chain())
     raise_rate(driver)

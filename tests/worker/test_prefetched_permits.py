@@ -2,6 +2,8 @@ import pytest
 
 from chainfill.rpc.endpoints.observations import ChainIdCheck, Omission, Truncation
 from chainfill.rpc.endpoints.permits import (
+    HEAD_PRIORITY,
+    CallPurpose,
     EndpointLimits,
     ExchangeReport,
     ObservationReport,
@@ -59,6 +61,26 @@ def test_each_permit_is_used_or_refunded_once():
 )
 def test_permits_serve_only_equivalent_requests(fields):
     assert build_permits(1).take(PermitRequest(**{"chain": "a", "priority": 0} | fields), 0) is None
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_served"),
+    [
+        ({}, True),
+        ({"endpoint_index": 1}, False),
+        ({"endpoint_index": None}, False),
+        ({"call_count": 0}, False),
+        ({"is_background": True}, False),
+        ({"priority": HEAD_PRIORITY}, False),
+        ({"method": "eth_getBlockByNumber"}, False),
+        ({"purpose": CallPurpose.ADMISSION}, False),
+    ],
+)
+def test_permits_of_a_recheck_serve_only_its_range_queries_to_the_same_endpoint(fields, is_served):
+    defaults = {"chain": "a", "priority": 0, "endpoint_index": 0, "purpose": CallPurpose.RECHECK}
+    permits = PrefetchedPermits()
+    permits.add(PermitRequest(**defaults), build_permit(1), 0)
+    assert (permits.take(PermitRequest(**defaults | fields), 0) is not None) is is_served
 
 
 def test_rejections_and_contradictions_outdate_the_permits_of_their_chain():

@@ -2,9 +2,11 @@
 
 from collections import defaultdict, deque
 
+from chainfill.model.config.method_weights import LOGS_METHOD
 from chainfill.protocol import MIN_PREFETCH_LIFETIME_SECONDS
 from chainfill.rpc.endpoints.observations import ChainIdCheck
 from chainfill.rpc.endpoints.permits import (
+    HEAD_PRIORITY,
     CallPurpose,
     CallReport,
     EndpointLimits,
@@ -20,7 +22,7 @@ from chainfill.rpc.endpoints.permits import (
 REFILL_SHARE = 0.3
 """Of a lifetime's calls. With fewer permits left, one call asks the leader while the others use those."""
 
-_Key = tuple[str, bool, CallPurpose]
+_Key = tuple[str, bool, CallPurpose, int | None]
 
 
 class PrefetchedPermits:
@@ -33,9 +35,7 @@ class PrefetchedPermits:
 
     def take(self, request: PermitRequest, now: float) -> Permit | None:
         """Return a permit for `request`, or else set its `prefetch_count` from the recent requests."""
-        if request.endpoint_index is not None or request.avoided_endpoints or request.call_count > 1:
-            return None
-        if request.is_background or request.allowed_endpoints:
+        if not _is_routine(request):
             return None
         key = _get_key(request)
         permits, times = self._permits[key], self._request_times[key]
@@ -109,5 +109,18 @@ def _is_expected(report: ExchangeReport, limits: EndpointLimits) -> bool:
     return report.outcome is Outcome.CANCELLED and is_quick and not report.failed_count
 
 
+def _is_routine(request: PermitRequest) -> bool:
+    """Tell whether `request` needs neither its position in the leader's queue nor the current limits."""
+    if request.call_count != 1 or request.is_background:
+        return False
+    if request.endpoint_index is None:
+        return not (request.avoided_endpoints or request.allowed_endpoints)
+    return (
+        request.purpose is CallPurpose.RECHECK
+        and request.method == LOGS_METHOD
+        and request.priority != HEAD_PRIORITY
+    )
+
+
 def _get_key(request: PermitRequest) -> _Key:
-    return request.chain, request.is_topic_scan, request.get_purpose()
+    return request.chain, request.is_topic_scan, request.get_purpose(), request.endpoint_index

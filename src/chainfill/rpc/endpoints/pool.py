@@ -180,7 +180,7 @@ class EndpointPool:
         if chain is None or not 0 <= report.endpoint_index < len(chain.endpoints):
             return
         state = chain.endpoints[report.endpoint_index]
-        was_healthy, history_start = state.is_healthy, state.history_start
+        was_healthy, history_start, had_limit = state.is_healthy, state.history_start, state.limiter.has_limit
         if isinstance(report, ExchangeReport):
             self._record_exchange(chain, state, report, now)
         else:
@@ -190,7 +190,8 @@ class EndpointPool:
             self._finish_probe(chain, state, report, now)
         if has_health_changed := state.is_healthy != was_healthy:
             self._requeue_time = now
-        if has_health_changed or state.history_start > history_start or lowers_trust(report):
+        has_new_limit = state.history_start > history_start or state.limiter.has_limit > had_limit
+        if has_health_changed or has_new_limit or lowers_trust(report):
             chain.limits_epoch += 1
 
     def _record_exchange(
@@ -494,7 +495,8 @@ class EndpointPool:
         prefetch_count, prefetch_id = self._count_prefetched_permits(chain, state, request), 0
         grant = state.grant(call_count + prefetch_count, key.is_head, key.is_pinned, now, call_weight)
         state.in_flight_count += prefetch_count
-        state.trust.admission.record_prefetched_permits(prefetch_count)
+        if not key.is_pinned:
+            state.trust.admission.record_prefetched_permits(prefetch_count)
         purpose = request.get_purpose()
         if prefetch_count:
             prefetch_id = next(self._tickets)
@@ -531,8 +533,8 @@ class EndpointPool:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
         if not request.prefetch_count or state.limiter.has_limit or not state.is_healthy:
             return 0
-        # Any request may take one, and none of them is sampled.
-        if (
+        # Any request may take one, and none of them is sampled. One for a given endpoint never is.
+        if request.endpoint_index is None and (
             not state.is_admitted(chain.start_block)
             or state.trust.admission.extra_sample_count
             or not self._serves_all_blocks(chain, state)

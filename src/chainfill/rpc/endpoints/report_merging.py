@@ -35,12 +35,14 @@ def is_mergeable(report: ExchangeReport) -> bool:
 def merge_reports(earlier: ExchangeReport, later: ExchangeReport) -> ExchangeReport:
     """Both are mergeable, and have the same `permit_id` and `outcome`. The later latency is the sample."""
     queries = [query for query in (earlier.query, later.query) if query is not None]
+    # The pool keeps only the lowest and the highest block that an endpoint has served.
+    blocks = [number for pair in earlier.served_ranges + later.served_ranges for number in pair]
     return replace(
         later,
         permit_count=earlier.permit_count + later.permit_count,
         call_count=earlier.call_count + later.call_count,
         method_counts=dict(Counter(earlier.method_counts) + Counter(later.method_counts)),
         query=max(queries, key=lambda query: query.block_count, default=None),
-        served_ranges=earlier.served_ranges + later.served_ranges,
+        served_ranges=((min(blocks), max(blocks)),) if blocks else (),
         log_count=max(earlier.log_count, later.log_count),
     )
