@@ -531,6 +531,10 @@ class Channel(Generic[Incoming]):
         if self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(delay, self._has_output.set)
 
+    def attach(self, message: Struct) -> None:
+        """Send with the next other message, however late that is."""
+        self._enqueue_message(message)
+
     async def receive(self) -> list[Incoming]:
         """Raise ConnectionError at the end. The caller watches `receive_time` for silence."""
         frame = await self._socket.receive()

@@ -25,7 +25,6 @@ from chainfill.protocol import (
 from chainfill.rpc.endpoints.permits import ExchangeReport, Outcome
 from tests.coordinator.model import DEFINITION
 from tests.coordinator.test_dispatcher import CHILD_SOURCES, Leader, build_record
-from tests.coordinator.test_leadership_known_issues import virtual_loop  # noqa: F401
 
 WORKER_COUNT = 200
 KEY = DEFINITION.key
@@ -90,7 +89,7 @@ class Cluster:
 
 
 @pytest.fixture
-def cluster(virtual_loop, monkeypatch):  # noqa: F811
+def cluster(virtual_loop, monkeypatch):
     def record_visit(session, name):
         # The connections' own upkeep reads other attributes, once for all chains.
         if name in ("task_chains", "verification_chains", "fetching_tasks"):

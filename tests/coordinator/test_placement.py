@@ -121,6 +121,52 @@ def test_two_backfills_of_one_member_are_separated():
     assert len(cluster.run_rounds(6) & chains) == 1
 
 
+def test_chains_that_are_catching_up_stay_until_they_have():
+    cluster = start_cluster(24)
+    chains = frozenset(cluster.list_chains("b"))
+    cluster.set_status("b", chain_loads=dict.fromkeys(chains, 0.12), backfilling_chains=chains)
+    assert not cluster.run_rounds(100)
+    cluster.set_status("b", chain_loads=dict.fromkeys(chains, 0.12))
+    assert cluster.run_rounds(1)
+
+
+def test_short_peaks_of_load_move_nothing():
+    cluster = start_cluster(24)
+    for _ in range(20):
+        for load, seconds in (0.12, 4), (0.0, 4):
+            cluster.set_status("b", chain_loads=dict.fromkeys(cluster.list_chains("b"), load))
+            assert not cluster.run_rounds(seconds)
+
+
+def test_busy_backfill_causes_no_moves_among_the_other_members():
+    cluster, generator = Cluster("abcd", 25), random.Random(1)
+    cluster.run_rounds(2)
+    backfill = frozenset([min(cluster.list_chains("a"))])
+    cluster.set_status("a", chain_loads=dict.fromkeys(backfill, 0.95), backfilling_chains=backfill)
+    cluster.run_rounds(10)
+    assert cluster.list_chains("a") == backfill
+
+    for _ in range(30):
+        for name in "bcd":
+            loads = dict.fromkeys(cluster.list_chains(name), generator.uniform(0.02, 0.04))
+            cluster.set_status(name, chain_loads=loads)
+        assert not cluster.run_rounds(4)
+
+
+def test_chains_that_overload_each_of_their_leaders_move_less_and_less_often():
+    cluster, moves = Cluster("ab", 4), []
+    cluster.run_rounds(2)
+    for _ in range(600):
+        # The member with more chains seems busy, and with equal counts `a` does.
+        busy_name = max("ab", key=lambda name: len(cluster.list_chains(name)))
+        for name in "ab":
+            chains = cluster.list_chains(name)
+            load = 0.9 if name == busy_name else 0.1
+            cluster.set_status(name, chain_loads={key: load / len(chains) for key in chains})
+        moves += cluster.run_rounds(1)
+    assert 0 < max(Counter(moves).values()) <= 7
+
+
 def test_handover_goes_to_the_named_peer_and_is_not_undone():
     cluster = start_cluster(6)
     chains = cluster.list_chains("b")

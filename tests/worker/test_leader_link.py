@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -10,6 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from chainfill.ingest.sources.portal.messages import PortalContradiction
+from chainfill.metastore import coordinators
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.coordinators import TABLE_KEY, LeaderTable
 from chainfill.protocol import (
@@ -17,6 +19,7 @@ from chainfill.protocol import (
     AcceptJoin,
     AcquirePermit,
     Channel,
+    CoordinatorState,
     GrantPermit,
     Heartbeat,
     Hello,
@@ -34,8 +37,10 @@ from chainfill.rpc.endpoints.permits import (
     PermitRequest,
 )
 from chainfill.settings import SqliteLocation
-from chainfill.worker import coordinator_connection
+from chainfill.worker import coordinator_client, coordinator_connection, unsaved_findings
 from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.service import Worker
+from tests.harness.waiting import wait_until_async
 
 HELLO = Hello("worker", "node")
 
@@ -52,6 +57,13 @@ class Coordinator:
                 item for item in await self.channel.receive() if not isinstance(item, Heartbeat)
             ]
         return self._messages.pop(0)
+
+    async def receive_heartbeat(self):
+        while not (
+            heartbeats := [item for item in await self.channel.receive() if isinstance(item, Heartbeat)]
+        ):
+            pass
+        return heartbeats[-1]
 
     async def offer_chain(self, name, term):
         self.channel.send(LeadChain(f"{name}-1", name, term, 0, ()))
@@ -144,6 +156,87 @@ async def test_contradiction_of_a_portal_reaches_the_next_leader_too(cluster):
     assert await first.receive_message() == message
     await second.offer_chain("x", 2)
     assert await second.receive_message() == message
+
+
+async def test_all_coordinators_learn_of_the_chains_with_open_work(cluster):
+    link, first, second = cluster
+    for name in "xyz":
+        first.channel.send(await first.offer_chain(name, 1))
+    permit = asyncio.create_task(link.acquire(PermitRequest("x", 0)))
+    await first.receive_message()
+    link.report(ObservationReport("y", 0, (Omission(),)))
+
+    link.send_heartbeats()
+
+    assert (await second.receive_heartbeat()).held_chains == {"x-1", "y-1"}
+    permit.cancel()
+
+
+@pytest.mark.parametrize("can_save", [False, True])
+async def test_findings_are_kept_while_the_leader_cannot_save(cluster, monkeypatch, can_save):
+    link, first, _ = cluster
+    for module in coordinator_client, unsaved_findings:
+        monkeypatch.setattr(module, "SAVE_SECONDS", 0.1)
+    first.channel.send(await first.offer_chain("x", 1))
+    link.report(ObservationReport("x", 0, (Omission(),)))
+
+    for _ in range(round(2.5 * coordinator_client.WATCH_SECONDS / 0.1)):
+        first.channel.send(LeaderHeartbeat({}, 1, state=CoordinatorState(1, can_save=can_save)))
+        await asyncio.sleep(0.1)
+
+    assert bool(link.unsaved_findings["x"]) != can_save
+
+
+@pytest.mark.parametrize(("revision", "is_read"), [(1, False), (2, True), (0, True)])
+async def test_table_is_read_only_if_the_remaining_coordinator_has_another(
+    cluster, monkeypatch, revision, is_read
+):
+    _, first, _silent = cluster
+    monkeypatch.setattr(coordinator_client, "get_leader_idle_seconds", lambda _: 0.01)
+    first.channel.send(LeaderHeartbeat({}, 1, state=CoordinatorState(revision)))
+    await first.receive_heartbeat()
+    monkeypatch.setattr(coordinators, "read_table", read_table := AsyncMock(return_value=LeaderTable()))
+
+    for _ in range(25):
+        first.channel.send(LeaderHeartbeat({}, 1, state=CoordinatorState(revision)))
+        await asyncio.sleep(0.1)
+
+    assert read_table.called == is_read
+
+
+@pytest.mark.parametrize(("digest", "read_count"), [(b"own", 0), (b"other", 1)])
+async def test_config_is_read_for_an_offer_only_if_its_leader_has_another(cluster, digest, read_count):
+    async def refresh_config():
+        worker._active.digest = digest
+
+    link, first, _ = cluster
+    worker = Mock(_chains={}, _cancelled_tasks=set())
+    worker._active = Mock(
+        digest=b"own", config=Mock(chains={}), refresh=AsyncMock(side_effect=refresh_config)
+    )
+    link._handler.prepare_joins = partial(Worker.prepare_joins, worker)
+    first.channel.send(LeaderHeartbeat({}, 1, state=CoordinatorState(1, digest)))
+
+    for name in "xyz":
+        await first.offer_chain(name, 1)
+
+    assert worker._active.refresh.call_count == read_count
+
+
+async def test_connections_to_a_new_coordinator_are_spread_by_the_count_of_workers(cluster, monkeypatch):
+    link, first, _ = cluster
+    first.channel.send(LeaderHeartbeat({}, 1000, state=CoordinatorState(1)))
+    await first.receive_heartbeat()
+    delay_ranges = []
+    monkeypatch.setattr(
+        coordinator_connection, "random", Mock(uniform=lambda *bounds: delay_ranges.append(bounds) or 3_600)
+    )
+
+    table = LeaderTable(2, urls={**link._table.urls, "c": link._table.urls["a"]})
+    await link._store.transact({}, {TABLE_KEY: msgspec.msgpack.encode(table)})
+
+    await wait_until_async(lambda: delay_ranges, "the delay of the connection", 30)
+    assert delay_ranges == [(0, 1000 / coordinator_connection.MAX_CONNECTIONS_PER_SECOND)]
 
 
 async def test_permit_that_is_read_after_a_pause_ends_the_session_unused(cluster, monkeypatch):

@@ -176,6 +176,8 @@ class Coordinator:
     def _set_view(self, view: ClusterView) -> None:
         previous, self._view = self._view, view
         self._monitor.set_view(view)
+        self._resources.permits.renew_lease(view.lease_end_time)
+        self._dispatcher.renewal_time = view.renewal_time
         self._update_dispatcher_state()
         if (view.release_fence, view.table.revision) != (previous.release_fence, previous.table.revision):
             self._has_changes.set()

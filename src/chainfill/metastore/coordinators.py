@@ -45,6 +45,7 @@ class MemberStatus(Struct, frozen=True, omit_defaults=True):
     account_demands: dict[str, float] = {}
     """By account, the share of its rate that this member's chains would use."""
     backfilling_chains: frozenset[str] = frozenset()
+    """Also those that are catching up with their recheck or their head."""
 
 
 class Member(Struct, frozen=True):
@@ -58,6 +59,8 @@ class Member(Struct, frozen=True):
     is_blocked: bool = False
     """Its main loop does not run."""
     status: MemberStatus = MemberStatus()
+    lease_seconds: float = 0.0
+    """It is not silent before this time after the heartbeat, and grants no permit later."""
 
 
 class Assignment(Struct, frozen=True, array_like=True):

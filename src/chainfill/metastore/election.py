@@ -80,15 +80,22 @@ def parse_leader(record: bytes | None) -> Leader | None:
     return None if leader is None or leader.has_resigned else leader
 
 
-async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leadership:
-    """Wait until the leader is absent, silent, obsolete or an earlier process of `node`, and take over."""
+async def acquire_leadership(
+    store: MetadataStore, node: str, url: str, shares_release: bool = False
+) -> Leadership:
+    """Wait until the leader is absent, silent, obsolete or an earlier process of `node`, and take over.
+
+    With `shares_release`, return the leadership of any other process of this release instead.
+    """
     observed: dict[str, bytes] = {}
     takeover_time = time.monotonic() + TAKEOVER_SECONDS
     while True:
         start_time = time.monotonic()
         try:
             items = dict(await store.get_prefix(ELECTION_PREFIX))
-            now = time.monotonic()
+            leader, now = parse_leader(items.get(LEADER_KEY)), time.monotonic()
+            if shares_release and leader is not None and leader.protocol_version == PROTOCOL_VERSION:
+                return Leadership(leader.term, {LEADER_KEY: items[LEADER_KEY]})
             if items != observed:
                 observed, takeover_time = items, now + TAKEOVER_SECONDS
             elif now - start_time > RECOVERY_SECONDS / 2:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 import aiohttp
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chainfill.protocol import (
     LEADER_DECODER,
@@ -90,13 +91,18 @@ class CoordinatorConnection:
             self._channel.send_later(message, get_batch_seconds(self.worker_count))
 
     def send_heartbeat(self, heartbeat: Heartbeat) -> None:
-        """Send it if it has changed, or if nothing else has been sent for a while."""
-        if self._channel is not None and (
-            heartbeat != self._sent_heartbeat
-            or time.monotonic() - self._channel.send_time > get_worker_idle_seconds(self.worker_count)
+        """Send it if it has changed, or if nothing else has been sent for a while. Statistics can wait."""
+        if (channel := self._channel) is None:
+            return
+        previous, self._sent_heartbeat = self._sent_heartbeat, heartbeat
+        if (
+            previous is None
+            or heartbeat != replace(previous, activity_seconds=heartbeat.activity_seconds)
+            or time.monotonic() - channel.send_time > get_worker_idle_seconds(self.worker_count)
         ):
-            self._channel.send(heartbeat)
-            self._sent_heartbeat = heartbeat
+            channel.send(heartbeat)
+        elif heartbeat != previous:
+            channel.attach(heartbeat)
 
     async def run(self, session: aiohttp.ClientSession) -> None:
         """Connect again and again, until cancelled."""

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -45,7 +47,7 @@ RESIGN_TIMEOUT_SECONDS = 0.5
 
 @dataclass(frozen=True)
 class ClusterView:
-    """Empty while this process may lead nothing."""
+    """Empty while another release has the store. It outlasts an outage of the store, unlike its lease."""
 
     release_fence: bytes = b""
     """The value of `LEADER_KEY`, which a leader of an earlier release would change."""
@@ -55,6 +57,13 @@ class ClusterView:
     """The duration of this member's last write."""
     account_shares: dict[str, float] = field(default_factory=dict)
     """By account, the share of its rate that this member may use."""
+    renewal_time: float = -math.inf
+    """When the last heartbeat that precedes `table` was sent."""
+    lease_end_time: float = -math.inf
+    """From then on the other members may take this one's chains without its knowledge."""
+
+    def is_outdated(self, now: float) -> bool:
+        return now - self.renewal_time > RENEWAL_TIMEOUT_SECONDS
 
 
 class Election:
@@ -76,17 +85,17 @@ class Election:
 
     async def run(self, store: MetadataStore) -> None:
         """Run until cancelled."""
-        renewal_time = time.monotonic()
+        has_warned = False
         while True:
             try:
                 await self._run_round(store)
             except MetadataUnavailableError as error:
-                if self._view.release_fence and time.monotonic() - renewal_time > RENEWAL_TIMEOUT_SECONDS:
-                    logger.warning("Cannot send heartbeats: %s", error)
-                    self._publish_view(ClusterView())
+                if self._view.release_fence and self._view.is_outdated(time.monotonic()) and not has_warned:
+                    logger.warning("Cannot send heartbeats, so this node's chains wait: %s", error)
+                    has_warned = True
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             else:
-                renewal_time = time.monotonic()
+                has_warned = False
                 await self._wait_for_next_round(store)
 
     async def resign(self, store: MetadataStore) -> None:
@@ -108,8 +117,9 @@ class Election:
 
     async def _run_round(self, store: MetadataStore) -> None:
         fence = self._view.release_fence or await self._claim_store(store)
-        heartbeat = {MEMBER_PREFIX + self._member.name: msgspec.msgpack.encode(self._build_heartbeat())}
         start_time = time.monotonic()
+        member = self._build_heartbeat(start_time)
+        heartbeat = {MEMBER_PREFIX + member.name: msgspec.msgpack.encode(member)}
         if not await store.transact({LEADER_KEY: fence}, heartbeat):
             logger.warning("A coordinator of another release has been elected")
             self._publish_view(ClusterView())
@@ -119,7 +129,10 @@ class Election:
         members = [decode_member(value) for key, value in items.items() if key.startswith(MEMBER_PREFIX)]
         self._placement.observe_members(members, time.monotonic(), heartbeat_seconds)
         table = await self._update_table(store, fence, items)
-        self._publish_view(ClusterView(fence, table, members, heartbeat_seconds, self._view.account_shares))
+        shares, lease_end_time = self._view.account_shares, start_time + member.lease_seconds
+        self._publish_view(
+            ClusterView(fence, table, members, heartbeat_seconds, shares, start_time, lease_end_time)
+        )
         await self._shares.update_shares(store, items.get(SHARES_KEY), members, self._publish_shares)
 
     async def _claim_store(self, store: MetadataStore) -> bytes:
@@ -131,7 +144,9 @@ class Election:
 
         if (record := await read_record()) is not None:
             return record
-        takeover = asyncio.create_task(acquire_leadership(store, self._member.node, self._member.url))
+        takeover = asyncio.create_task(
+            acquire_leadership(store, self._member.node, self._member.url, shares_release=True)
+        )
         try:
             while (record := await read_record()) is None:
                 if takeover.done():
@@ -141,7 +156,7 @@ class Election:
         finally:
             takeover.cancel()
 
-    def _build_heartbeat(self) -> Member:
+    def _build_heartbeat(self, now: float) -> Member:
         self._blocked_round_count = 0 if self._has_responded.is_set() else self._blocked_round_count + 1
         if self._blocked_round_count == MAX_BLOCKED_ROUNDS:
             logger.error("The event loop is blocked, so other coordinators may take over its chains")
@@ -152,6 +167,8 @@ class Election:
             heartbeat_count=self._member.heartbeat_count + 1,
             is_blocked=self._blocked_round_count >= MAX_BLOCKED_ROUNDS,
             status=self.status,
+            # If the reply is lost, this member still relies on the previous lease.
+            lease_seconds=max(self._placement.get_takeover_seconds(), self._view.lease_end_time - now),
         )
         return self._member
 
@@ -180,10 +197,7 @@ class Election:
         return table
 
     def _publish_shares(self, shares: dict[str, float]) -> None:
-        view = self._view
-        self._publish_view(
-            ClusterView(view.release_fence, view.table, view.members, view.heartbeat_seconds, shares)
-        )
+        self._publish_view(dataclasses.replace(self._view, account_shares=shares))
 
     def _publish_view(self, view: ClusterView) -> None:
         self._view = view

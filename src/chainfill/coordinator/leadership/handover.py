@@ -44,6 +44,9 @@ class HeadFreshness:
         self._start_time = self._poll_time = now
         self._fresh_time = self._stale_time = -math.inf
 
+    def is_catching_up(self, now: float) -> bool:
+        return now - self._fresh_time > BACKLOG_GRACE_SECONDS
+
     def observe_chain(
         self,
         sequence: int,
@@ -57,7 +60,7 @@ class HeadFreshness:
             times = (time for time, seen in reversed(self._samples) if seen < report.after_sequence)
             self._reports.append((next(times, self._start_time), report.head_block))
         self._samples.append((now, sequence))
-        if now - self._fresh_time > BACKLOG_GRACE_SECONDS and not is_at_head():
+        if self.is_catching_up(now) and not is_at_head():
             self._poll_time = now
             return False
         while self._reports and self._reports[0][1] <= (watermark or 0):

@@ -133,7 +133,7 @@ class LeaderMonitor:
                     dict(prober.probe_seconds),
                     dict(self._policy.handovers),
                     self._measure_demands(seconds, weight),
-                    frozenset(key for key, meter in self._meters.items() if meter.leader.has_backlog()),
+                    frozenset(key for key in self._terms if self._is_catching_up(key, now)),
                 )
 
     def _measure_loads(self, seconds: float, weight: float, now: float) -> dict[str, float]:
@@ -161,21 +161,31 @@ class LeaderMonitor:
             key: round(DEMAND_HEADROOM * share + MIN_DEMAND, 3) for key, (_, share) in self._usage.items()
         }
 
+    def _is_catching_up(self, chain_key: str, now: float) -> bool:
+        meter = self._meters.get(chain_key)
+        return meter is None or meter.freshness.is_catching_up(now) or meter.leader.has_backlog()
+
     def _is_stale(self, meter: _ChainMeter, now: float) -> bool:
         """A chain that waits for its own rate limit is left out, since probes would only add calls."""
         leader, permits = meter.leader, self._permits
         state = leader.state
         watermark = state.get_watermark(state.query_definition) if state.query_definition else None
+
+        def is_at_head() -> bool:
+            """The watermark stays below the base while it waits for the workers' recheck."""
+            return leader.is_at_head() and (watermark or 0) >= (state.backfill_end_block or 0)
+
         is_stale = meter.freshness.observe_chain(
-            state.sequence, state.head_report, watermark, leader.is_at_head, now
+            state.sequence, state.head_report, watermark, is_at_head, now
         )
         if permits.reachability[leader.name].is_cut_off(LEADER_PROCESS):
             return True
         return is_stale and permits.has_spare_rate(leader.name)
 
     def _compare_with_peers(self, prober: Prober, loads: Mapping[str, float], now: float) -> None:
-        peers = {item.name: item.status for item in self._view.members if item.name != self._own_name}
-        stale = {key: loads[key] for key, item in self._meters.items() if peers and self._is_stale(item, now)}
+        members = () if self._view.is_outdated(now) else self._view.members
+        peers = {item.name: item.status for item in members if item.name != self._own_name}
+        stale = {key: loads[key] for key, item in self._meters.items() if self._is_stale(item, now) and peers}
         policy, key, previous = self._policy, self._policy.probed_chain, self._policy.handovers
         own_seconds = prober.probe_seconds.get(key, ())
         peer_seconds = {

@@ -28,7 +28,11 @@ RETURN_DELAY_SECONDS = 10.0
 MAX_MOVED_SHARE = 0.6
 """Of the difference between two members. A heavier chain would only swap their roles."""
 BALANCE_RULES = ((5.0, 0.75, 0.25), (30.0, 0.0, 0.2))
-"""Chains move after this time without a move, from this load on, and from this difference on."""
+"""Chains leave a member that for this long has had this load, and this much more than another member."""
+MIN_COMPETING_LOAD = 0.25
+"""Two chains that are catching up are separated only if each has this load."""
+MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 5.0, 640.0
+"""Each move doubles the time for which load does not move a chain again. A term of the maximum resets it."""
 MAX_MOVE_COUNT = 100
 """Their fence keys must fit into one transaction."""
 
@@ -51,6 +55,12 @@ class _Observation:
     """Without that, the record may be of a process that died long ago."""
 
 
+class _Tenure(NamedTuple):
+    term: int
+    start_time: float
+    backoff_seconds: float = MIN_BACKOFF_SECONDS
+
+
 class Placement:
     def __init__(self, own_name: str) -> None:
         self._own_name = own_name
@@ -61,7 +71,11 @@ class Placement:
         """By chain key, as its leader has last reported it."""
         self._write_seconds = deque([0.0] * 16, maxlen=16)
         self._term = 0
-        self._move_time = self._now = -math.inf
+        self._now = -math.inf
+        self._tenures: dict[str, _Tenure] = {}
+        """By chain key."""
+        self._imbalance_times: dict[tuple[str, float], float] = {}
+        """By member name and the seconds of a rule, since when the member has met that rule."""
 
     def observe_members(self, members: Iterable[Member], now: float, write_seconds: float = 0.0) -> None:
         """Call after each own heartbeat, which took `write_seconds`, with a later read of all members."""
@@ -83,19 +97,23 @@ class Placement:
             name for name, item in previous.items() if item.has_changed and name not in self._observations
         }
 
-    def list_silent_members(self) -> list[str]:
+    def get_takeover_seconds(self) -> float:
         slow_seconds = sorted(self._write_seconds)[-3]  # The failover of a fast store delays only one or two.
-        timeout = min(max(TAKEOVER_SECONDS, TAKEOVER_WRITE_COUNT * slow_seconds), MAX_TAKEOVER_SECONDS)
+        return min(max(TAKEOVER_SECONDS, TAKEOVER_WRITE_COUNT * slow_seconds), MAX_TAKEOVER_SECONDS)
+
+    def list_silent_members(self) -> list[str]:
+        timeout = self.get_takeover_seconds()
         return [
             name
             for name, item in self._observations.items()
-            if item.silent_round_count >= MIN_SILENT_ROUNDS and self._now - item.change_time >= timeout
+            if item.silent_round_count >= MIN_SILENT_ROUNDS
+            and self._now - item.change_time >= max(timeout, item.member.lease_seconds)
         ]
 
     def decide_table(self, table: LeaderTable, groups: Sequence[ChainGroup], min_term: int) -> LeaderTable:
         """Return `table` itself if nothing has to change."""
         if table.term != self._term:
-            self._term, self._move_time = table.term, self._now
+            self._record_moves(table)
         silent = self.list_silent_members()
         members = {name: item.member for name, item in self._observations.items() if name not in silent}
         leaders = {group: self._find_leader(table, group, members) for group in groups}
@@ -113,6 +131,18 @@ class Placement:
             return table
         chains = table.chains | dict(moves[:MAX_MOVE_COUNT])
         return LeaderTable(table.revision + 1, term if moves else table.term, urls, chains)
+
+    def _record_moves(self, table: LeaderTable) -> None:
+        self._term, self._imbalance_times = table.term, {}
+        for key, assignment in table.chains.items():
+            tenure = self._tenures.setdefault(key, _Tenure(assignment.term, self._now))
+            if tenure.term != assignment.term:
+                seconds, backoff_seconds = self._now - tenure.start_time, tenure.backoff_seconds
+                if seconds >= MAX_BACKOFF_SECONDS:
+                    backoff_seconds = MIN_BACKOFF_SECONDS
+                if seconds >= MIN_BACKOFF_SECONDS:  # At a start, the members arrive one after another.
+                    backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+                self._tenures[key] = _Tenure(assignment.term, self._now, backoff_seconds)
 
     def _find_leader(
         self, table: LeaderTable, group: ChainGroup, members: Mapping[str, Member]
@@ -158,17 +188,42 @@ class Placement:
                 loads[chosen] += self._get_load(group)
         return handovers
 
-    def _find_pinned_groups(
-        self, leaders: Mapping[ChainGroup, str | None], members: Mapping[str, Member]
-    ) -> set[ChainGroup]:
-        """Return each member's heaviest backfilling group. A move would restart all its running tasks."""
-        heaviest = {
-            name: group
-            for group in sorted(leaders, key=self._get_load)
-            if (name := leaders[group]) is not None
-            and not members[name].status.backfilling_chains.isdisjoint(group.keys)
+    def _list_movable_groups(
+        self, leaders: Mapping[ChainGroup, str | None], members: Mapping[str, Member], has_new_member: bool
+    ) -> list[ChainGroup]:
+        """A move makes a chain repeat its admission and its verification tasks, and link its head again.
+
+        So a chain that is catching up stays, unless it competes with a heavier one. A new member gets a share
+        of all but the heaviest, since at a start the first member has all chains and none has caught up.
+        """
+        groups, pinned_names = [], set()
+        for group in sorted(leaders, key=self._get_load, reverse=True):
+            if (name := leaders[group]) is None or not (load := self._get_load(group)):
+                continue
+            is_catching_up = not members[name].status.backfilling_chains.isdisjoint(group.keys)
+            if is_catching_up and name not in pinned_names:
+                pinned_names.add(name)
+            elif has_new_member or not (
+                self._is_backing_off(group) or (is_catching_up and load < MIN_COMPETING_LOAD)
+            ):
+                groups.append(group)
+        return groups
+
+    def _is_backing_off(self, group: ChainGroup) -> bool:
+        tenures = (self._tenures[key] for key in group.keys if key in self._tenures)
+        return any(self._now < item.start_time + item.backoff_seconds for item in tenures)
+
+    def _find_overloaded_members(self, loads: Mapping[str, float], min_load: float) -> set[str]:
+        """The imbalance must last, since the start of a term or of a pass is only a peak."""
+        self._imbalance_times = {
+            (name, seconds): self._imbalance_times.get((name, seconds), self._now)
+            for name, member_load in loads.items()
+            for seconds, load, difference in BALANCE_RULES
+            if member_load >= load and member_load - min_load >= difference
         }
-        return set(heaviest.values())
+        return {
+            name for (name, seconds), time in self._imbalance_times.items() if self._now - time >= seconds
+        }
 
     def _balance_groups(self, leaders: dict[ChainGroup, str | None], members: Mapping[str, Member]) -> None:
         targets = [
@@ -178,23 +233,19 @@ class Placement:
             and not members[name].status.is_impaired
             and self._now >= self._observations[name].balance_time
         ]
-        if not targets:
-            return
         loads = self._sum_loads(leaders, members)
-        max_load, min_load = max(loads.values()), min(loads[name] for name in targets)
+        sources = self._find_overloaded_members(loads, min(map(loads.__getitem__, targets), default=math.inf))
         identities = {(name, members[name].incarnation) for name in targets}
-        is_due = not identities <= self._balanced_members or any(
-            self._now - self._move_time >= seconds and max_load >= load and max_load - min_load >= difference
-            for seconds, load, difference in BALANCE_RULES
-        )
-        self._balanced_members |= identities
-        pinned_groups = self._find_pinned_groups(leaders, members) if is_due else set()
-        while is_due:
+        if has_new_member := not identities <= self._balanced_members:
+            self._balanced_members |= identities
+            sources = set(members)
+        groups = self._list_movable_groups(leaders, members, has_new_member) if sources else []
+        while groups:
             target = _choose_member(targets, members, loads)
             gains = {}
-            for group, name in leaders.items():
-                if name is not None and group not in pinned_groups and (load := self._get_load(group)) > 0:
-                    difference = loads[name] - loads[target]
+            for group in groups:
+                if (name := leaders[group]) is not None and name in sources:
+                    load, difference = self._get_load(group), loads[name] - loads[target]
                     if load <= MAX_MOVED_SHARE * difference:
                         gains[group, name] = load * (difference - load)
             if not gains:

@@ -20,6 +20,7 @@ from chainfill.coordinator.scheduling.task_assigner import (
 )
 from chainfill.coordinator.scheduling.verification_assigner import VerificationAssigner
 from chainfill.coordinator.scheduling.worker_pool import WorkerPool
+from chainfill.metastore.election import RENEWAL_TIMEOUT_SECONDS
 from chainfill.metastore.progress import ChainProgress
 from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import (
@@ -124,6 +125,8 @@ class Dispatcher:
     def __init__(self, permits: LocalPermitSource) -> None:
         self.leader_count = 1
         """The coordinators that lead an indexed chain, and so share the workers."""
+        self.renewal_time = math.inf
+        """When this process sent the last heartbeat that the metadata store has confirmed."""
         self.worker_seconds: dict[str, float] = {}
         """Of all workers while they were connected to this process, by activity."""
         self._permits = permits
@@ -171,7 +174,10 @@ class Dispatcher:
                 session.send_heartbeat(heartbeat)
 
     def _build_heartbeat(self) -> LeaderHeartbeat:
-        return LeaderHeartbeat({}, len(self._sessions), state=self._state)
+        return LeaderHeartbeat({}, len(self._sessions), state=replace(self._state, can_save=self._can_save()))
+
+    def _can_save(self) -> bool:
+        return time.monotonic() - self.renewal_time <= RENEWAL_TIMEOUT_SECONDS
 
     def get_progress(self) -> dict[str, ChainProgress]:
         progress = {}
@@ -214,6 +220,8 @@ class Dispatcher:
         is_adopting = now < min(served.adoption_time + ADOPTION_SECONDS, served.adoption_deadline)
         if served.workers.send_due_tasks() or is_adopting:
             self._mark_changed(served)
+            return
+        if self._permits.is_suspended:
             return
         has_further_tasks = served.assigner.assign_tasks(now, is_heartbeat_due)
         if is_heartbeat_due:
@@ -469,7 +477,7 @@ class Dispatcher:
             for session in self._sessions.values()
             if session.error and now - session.error_time > SAVE_TIMEOUT_SECONDS
         ]
-        is_outage = len(failing) == len(self._sessions)
+        is_outage = len(failing) == len(self._sessions) or not self._can_save()
         error = next((session.error for session in self._sessions.values() if session.error), None)
         if not is_outage:
             for task_id, chain_key in [item for session in failing for item in session.task_chains.items()]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable, Mapping
 
 import msgspec
@@ -41,6 +42,24 @@ class LocalPermitSource:
         self._dispatch_handle: asyncio.Handle | None = None
         self._is_dispatch_imminent = False
         self._is_closed = False
+        self._lease_end_time = math.inf
+        self._suspended_seconds = 0.0
+
+    @property
+    def is_suspended(self) -> bool:
+        """Whether another leader may be using the endpoints' rates."""
+        return time.monotonic() >= self._lease_end_time
+
+    def renew_lease(self, end_time: float) -> None:
+        """Grant permits only until `end_time`, a monotonic time. Later requests wait for a renewal."""
+        now = time.monotonic()
+        self._suspended_seconds += max(0.0, now - self._lease_end_time)
+        self._lease_end_time = max(end_time, now)
+        self._request_dispatch()
+
+    def read_lease_clock(self) -> float:
+        """Return seconds that do not advance during a suspension, in which no endpoint can answer."""
+        return min(time.monotonic(), self._lease_end_time) - self._suspended_seconds
 
     def add_chain(self, config: ChainConfig, saved_state: bytes | None) -> None:
         self._pool.add_chain(config, saved_state, self._loop.time())
@@ -194,6 +213,8 @@ class LocalPermitSource:
 
     def _dispatch(self) -> None:
         self._is_dispatch_imminent = False
+        if self.is_suspended:
+            return
         now = self._loop.time()
         permits, next_time = self._pool.dispatch(now)
         for permit in permits:
