@@ -38,13 +38,25 @@ def second_node():
 
 
 @pytest.fixture
-def query_block(monkeypatch, second_node):
+def clock(monkeypatch):
+    clock = SimpleNamespace(seconds=0.0)
+    monkeypatch.setattr(recheck_queries, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    return clock
+
+
+@pytest.fixture
+def state():
+    return ChainState()
+
+
+@pytest.fixture
+def query_block(monkeypatch, second_node, state):
     """Return a function of a block number, which gives the answered and the missing endpoint indexes."""
 
     async def query_range(*_):
         return "logs"
 
-    nodes, state = [Node(), second_node], ChainState()
+    nodes = [Node(), second_node]
     hashes = tuple(map(nodes[0].get_hash, range(11, TIP_BLOCK + 1)))
     base = SetBase(BlockId(10, nodes[0].get_hash(10)))
     state.apply(1, [ProposeDefinition(DEFINITION), base, AppendBlocks(hashes)])
@@ -65,6 +77,19 @@ def test_endpoint_on_the_stored_branch_answers_the_second_read(query_block, seco
     assert query_block(FORK_BLOCK) == BOTH_ANSWERED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reorg-skips-second-read.md")
 def test_trailing_endpoint_is_awaited_after_a_reorg(query_block):
     assert query_block(FORK_BLOCK) == SECOND_AWAITED
+
+
+@pytest.mark.parametrize(("added_count", "expected"), [(0, ({0}, set())), (1, SECOND_AWAITED)])
+def test_endpoint_on_the_old_branch_is_awaited_after_10_seconds_only_if_its_head_moves(
+    query_block, second_node, state, clock, added_count, expected
+):
+    second_node.head_block = FORK_BLOCK + 1
+    assert query_block(FORK_BLOCK) == SECOND_AWAITED
+
+    clock.seconds += 10
+    second_node.head_block += added_count
+    state.apply(2, [AppendBlocks(tuple(map(Node().get_hash, range(TIP_BLOCK + 1, TIP_BLOCK + 4))))])
+
+    assert query_block(FORK_BLOCK) == expected

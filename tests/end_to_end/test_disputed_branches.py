@@ -5,6 +5,7 @@ import time
 from types import SimpleNamespace
 
 import psutil
+import pytest
 
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
@@ -25,16 +26,24 @@ def is_readable(indexer, name, block_number):
     return client.get_if_available("events", to_block=block_number, limit=1, timeout=0) is not None
 
 
-def test_lagging_endpoint_gets_no_abandoned_block_served_after_a_shorter_reorg(testbed):
-    """The timestamps follow from the block numbers."""
-    prompt, second = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+@pytest.mark.parametrize("level", ["fetched", "rechecked"])
+def test_lagging_endpoint_gets_no_abandoned_block_served_after_a_shorter_reorg(testbed, level):
+    """The timestamps follow from the block numbers. A second read waits for the lagging endpoint."""
+    options = f'required_assurance = "{level}"'
+    chains = [IrregularChain(head_block=100, log_interval=1, chain_options=options) for _ in range(2)]
+    prompt, second = chains
     lagging = copy_chain(second)
     balancer = LoadBalancer(second, lagging, lambda _: True)
     indexer = start_irregular_indexer(testbed, {"main": chains})
     assert_follows_chain(indexer, "main", prompt)
     for chain in chains:
         chain.replace_branch(98, 99)
-    assert_follows_chain(indexer, "main", prompt)
+    if level == "fetched":
+        assert_follows_chain(indexer, "main", prompt)
+    else:
+        indexer.wait_for_status(
+            lambda status: "block 99 has no proof" in (status["stall_reason"] or ""), "the new block 99", 10
+        )
 
     for head_block in (101, 102, 103):
         lagging.mine_through(head_block)

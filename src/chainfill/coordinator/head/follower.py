@@ -121,7 +121,10 @@ class HeadFollower:
         for head, branch in choice.forks:
             if branch.ancestor is not None and branch.ancestor.number < max(0, state.lowest_ancestor):
                 self.tree.mark_fork(get_block_id(head.header), branch.ancestor, is_final=True)
+        final_forks = {item.head for item in choice.forks if self._is_finalized_fork(item)}
         for source in self.sources:
+            # The tag and the head of a gateway may come from different backends.
+            source.has_finalized_fork = source.last_head in final_forks and not source.is_gateway(now)
             max_time = now - CONTEST_SECONDS * source.is_gateway(now)
             stored = [head for head, branch in choice.line if head.source is source and branch.is_stored]
             low = [head for head, branch in choice.unlinked if head.source is source and not branch.missing]
@@ -134,6 +137,11 @@ class HeadFollower:
             if source.is_gateway(now) and source.last_head is not choice.lead.head:
                 choice.request_samples(source, choice.lead.head.last_time)
         return choice
+
+    def _is_finalized_fork(self, item: Candidate) -> bool:
+        (head, branch), depth = item, self._state.definitions[-1].finality_depth
+        finalized_block = min(head.finalized_block, branch.number) if depth is None else branch.number - depth
+        return branch.find_fork(self.choice.line[0].branch) < finalized_block
 
     def record_rollback(self, ancestor: BlockId, removed: list[BlockId], target: Candidate) -> None:
         self.has_changed = True

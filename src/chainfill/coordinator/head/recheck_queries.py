@@ -1,10 +1,10 @@
 """The range queries of the head's second read, and the endpoints for which it waits.
 
-A block passes only once every *awaited* endpoint has answered for it, also one that trails or is slow. An
-endpoint is awaited unless
+A block passes only once every *awaited* endpoint has answered for it, also one that trails or is slow,
+whichever branch it shows: one that trails shows the old branch after each reorg. It is awaited unless
 
 - its polls fail or hang, and it has shown no head for `SILENCE_SECONDS`,
-- it shows another branch, on which it may have stopped, or
+- it has finalized a block of another branch, which no delay explains, or
 - it is *overdue*: its head has stopped, it has left a block unanswered for `MAX_WAIT_SECONDS`, or it is that
   far behind the blocks that have passed. That ends when it answers the delayed query of a block.
 """
@@ -61,15 +61,16 @@ class _Reach(NamedTuple):
     """Of the requested blocks that the endpoint has. Below the first if it has none."""
     head_timestamp: int = 0
     """Of the last requested block or, if it lacks that, of its head."""
-    is_forked: bool = False
+    fork_hash: bytes | None = None
+    """Of its head, if that is on another branch."""
 
 
 class RecheckQueries:
     def __init__(self, state: ChainState, client: ChainClient, sources: Sequence[HeadSource]) -> None:
         self.overdue_indexes: set[int] = set()
         self._state, self._client, self._sources = state, client, sources
-        self._waits: dict[int, tuple[int, float, int]] = {}
-        """By endpoint that lacks a block: its last block, since when, and the stored tip at that time."""
+        self._waits: dict[int, tuple[object, float, int]] = {}
+        """By endpoint that lacks a block: its position, since when, and the stored tip at that time."""
         self._indexes = range(len(client.chain.endpoints))
 
     async def query_due_blocks(
@@ -84,11 +85,10 @@ class RecheckQueries:
             is_old = newest_timestamp - reach.head_timestamp > MAX_WAIT_SECONDS
             if (is_old and reach.last_block < blocks.start - 1) or self._has_stopped(index, reach, blocks):
                 self.overdue_indexes.add(index)
-        forked = [index for index, reach in reaches.items() if reach.is_forked]
         ends = {index: reach.last_block for index, reach in reaches.items() if reach.last_block in blocks}
         if not ends:
             return RecheckResponses(blocks[:0], {}, set())
-        if missing_indexes := self._find_missing_endpoints([*ends, *forked], deadline):
+        if missing_indexes := self._find_missing_endpoints(ends, deadline):
             return RecheckResponses(blocks[:0], {}, missing_indexes)
         last_block = min(map(ends.__getitem__, filter(self._is_awaited, ends)), default=max(ends.values()))
         blocks = range(blocks.start, last_block + 1)
@@ -98,9 +98,7 @@ class RecheckQueries:
         )
         if not is_urgent:
             self.overdue_indexes -= logs.keys()
-        return RecheckResponses(
-            blocks, logs, self._find_missing_endpoints([*logs, *forked], deadline) if logs else set()
-        )
+        return RecheckResponses(blocks, logs, self._find_missing_endpoints(logs, deadline) if logs else set())
 
     async def query_passed_blocks(self, definition: ChainDefinition, blocks: range) -> RecheckResponses:
         """No answer waits for this query, so it skips the endpoints that lack a block."""
@@ -118,11 +116,13 @@ class RecheckQueries:
         return [index for index in self._indexes if not self._is_awaited(index)]
 
     def _has_stopped(self, index: int, reach: _Reach, blocks: range) -> bool:
-        if reach.last_block in blocks or reach.is_forked:
+        if reach.last_block in blocks:
             return False
         now, tip_block = time.monotonic(), self._state.blocks[-1].number
-        if index not in self._waits or self._waits[index][0] != reach.last_block:
-            self._waits[index] = reach.last_block, now, tip_block
+        # After a rollback, an endpoint may lack the same block number again without having stopped.
+        position = self._state.branch_epoch, reach.fork_hash or reach.last_block
+        if index not in self._waits or self._waits[index][0] != position:
+            self._waits[index] = position, now, tip_block
         _, start_time, start_block = self._waits[index]
         return now - start_time >= STOP_SECONDS and tip_block - start_block >= STOP_BLOCK_COUNT
 
@@ -130,7 +130,7 @@ class RecheckQueries:
         source = self._sources[index]
         shown_time = source.last_head.last_time if source.last_head else -math.inf
         is_down = source.is_silent and time.monotonic() - shown_time > SILENCE_SECONDS
-        return not is_down and index not in self.overdue_indexes
+        return not (is_down or source.has_finalized_fork or index in self.overdue_indexes)
 
     def _find_missing_endpoints(self, answered_indexes: Iterable[int], deadline: float) -> set[int]:
         missing_indexes = set(filter(self._is_awaited, self._indexes)).difference(answered_indexes)
@@ -186,6 +186,7 @@ class RecheckQueries:
             return _Reach(blocks[-1], headers[0].timestamp)
         if (head := await client.get_tagged_header("latest")) is None:
             return None
+        head_hash = head.hash
         if head.number > blocks[-1] and head.hash != state.get_block_hash(head.number):
             [header] = await client.get_headers(blocks[-1:], raises_if_pruned=False)
             if header is None:
@@ -193,7 +194,7 @@ class RecheckQueries:
             head = header
         if (stored_hash := state.get_block_hash(head.number)) == head.hash:
             return _Reach(min(head.number, blocks[-1]), head.timestamp)
-        return _Reach(min(head.number, blocks.start - 1), head.timestamp, is_forked=stored_hash is not None)
+        return _Reach(min(head.number, blocks.start - 1), head.timestamp, stored_hash and head_hash)
 
     async def _query_logs(self, definition: ChainDefinition, blocks: range, index: int) -> LogBatch:
         client = self._client.get_head_client(index)

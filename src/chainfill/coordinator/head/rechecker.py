@@ -181,7 +181,7 @@ class HeadRechecker:
     def get_warning(self) -> str | None:
         if len(self._client.chain.endpoints) > 1 and (indexes := self._queries.list_unawaited_indexes()):
             labels = self._format_labels(indexes)
-            return f"their second read does not wait for {labels}, which is down or too far behind"
+            return f"their second read does not wait for {labels}, which is down, forked or too far behind"
         return None
 
     def _format_labels(self, indexes: Iterable[int]) -> str:

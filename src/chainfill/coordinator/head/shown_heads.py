@@ -52,6 +52,8 @@ class ShownHead:
     """Only a worker has seen it, which may reach a backend that polls do not."""
     return_time: float = -math.inf
     """When it was shown although it was gone."""
+    finalized_block: int = -1
+    """That of `source` when it last showed this head. A later tag may be of a branch that has replaced it."""
 
     def record_poll(self, poll: Poll) -> None:
         self.last_poll = max(self.last_poll or poll, poll)
@@ -89,6 +91,8 @@ class HeadSource:
     other_id_time: float = -math.inf
     finalized_block: int = -1
     """Of its last `finalized` tag."""
+    has_finalized_fork: bool = False
+    """`last_head` leaves the followed branch below the block that this endpoint itself has finalized."""
     has_other_genesis: bool = False
     compared_time: float = -math.inf
     """The start of the last comparison of one of its heads that has no stored hash at its height."""
@@ -133,6 +137,7 @@ class HeadSource:
             self.regressions.append(Regression(last.header, header, now, is_known, is_recession))
         self._ordered_head = head if is_later or is_higher else last
         head.header, head.is_assumed, head.is_reported = header, False, False
+        head.finalized_block = self.finalized_block
         self.request_times.append(request_time)
         return head
 
