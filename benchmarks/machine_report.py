@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 FINISHED_SHARE = 0.995
-"""Of a machine's own total. The head and the recheck add a little after its last task."""
+"""Of a machine's own total. The head adds a little after its last task."""
 CPU_STATES = ("user", "system", "softirq", "irq", "nice")
 
 
@@ -56,7 +56,7 @@ def print_phases(machines, observer, stop):
     phases = {
         "workers connected": [observer.find_time(1, stop, "worker_counts", name) for name in names],
         "1% of its logs fetched": [machine.find_time(0.01, stop, *logs) for machine in machines],
-        "its logs fetched": fetch_times,
+        "its last range read": fetch_times,
         "its copies written": [item.find_time(FINISHED_SHARE, stop, "written_bytes") for item in machines],
     }
     print(f"{'seconds until':<26}{'half':>8}{'90%':>8}{'last':>8}")
@@ -149,6 +149,9 @@ def main():
     observer = next(machine for machine in all_machines if machine.list_keys("worker_counts"))
     machines = [machine for machine in all_machines if "worker" in machine.list_keys("role_seconds")]
     others = [machine for machine in all_machines if machine not in machines]
+    busy_seconds = sum(machine.get_busy_seconds(0, options.seconds) for machine in machines)
+    core_count = sum(machine.core_count for machine in machines)
+    print(f"limit: {busy_seconds / core_count:.1f} s ({busy_seconds:.0f} core-seconds on {core_count} cores)")
     fetch_times = print_phases(machines, observer, options.seconds)
     stop = np.percentile(fetch_times, 90)
     print_usage("machines with workers", machines, stop)
