@@ -26,6 +26,9 @@ MIN_SCAN_EXCESS, MAX_SCAN_EXCESS = 0.15, 0.3
 PARTIAL_RESPONSE_CALLS = 0.5
 PARTIAL_RESPONSE_SHARE = 0.03
 """Of a task's calls, which decides how many rows it should have."""
+REPLAN_COST_RATIO = 1.1
+NEW_TASK_CALLS = 8
+"""Stands for the time in which a task is leased and reads its stored rows."""
 
 ExcessRates = Mapping[str, ExcessRate]
 """By `FilterGroup.key`, the logs that each of its filters returns besides the stored ones."""
@@ -70,7 +73,7 @@ class Workload(NamedTuple):
 
     def estimate_calls(self, plan: Sequence[FilterGroup], rates: ExcessRates) -> float:
         """A list that has not been measured counts as free of other logs, so it gets its trial."""
-        filter_count = sum(group.filter_count for group in plan)
+        filter_count = _count_filters(plan)
         excess_count = sum(
             group.filter_count
             * rates[group.key].estimate_count(
@@ -101,9 +104,40 @@ class Workload(NamedTuple):
         return min(plans, key=lambda plan: self.estimate_calls(plan, rates))
 
 
+class PlanProgress(NamedTuple):
+    plan: Sequence[FilterGroup]
+    query_count: int
+    """Those that the task has sent for `finished`, including the refused ones."""
+    finished: Workload
+    remaining: Workload
+
+    @property
+    def is_at_start(self) -> bool:
+        return self.query_count <= _count_filters(self.plan) + NEW_TASK_CALLS
+
+    def has_cheaper_plan(
+        self, source_filters: Sequence[SourceFilter], rates: ExcessRates, is_trial: bool
+    ) -> bool:
+        """Whether the task should end, so that the next one has other filters.
+
+        `rates` follow the last few responses. So unless the plan `is_trial`, it must already have cost more
+        calls than the change will: that discards what its filters have read ahead, and starts others.
+        """
+        other_plan = self.remaining.choose_plan(source_filters, rates)
+        other_calls = self.remaining.estimate_calls(other_plan, rates) + _count_filters(other_plan)
+        if self.remaining.estimate_calls(self.plan, rates) <= REPLAN_COST_RATIO * other_calls:
+            return False
+        excess_calls = self.query_count - self.finished.estimate_calls(other_plan, rates)
+        return is_trial or excess_calls > _count_filters(self.plan) + NEW_TASK_CALLS
+
+
+def _count_filters(plan: Sequence[FilterGroup]) -> int:
+    return sum(group.filter_count for group in plan)
+
+
 def estimate_task_rows(source_filters: Sequence[SourceFilter], limits: EndpointLimits) -> int:
     """Return the rows from which on a task loses few calls to the last, partial response of each list."""
-    filter_count = sum(group.filter_count for group in next(_list_plans(source_filters, limits)))
+    filter_count = _count_filters(next(_list_plans(source_filters, limits)))
     return int(filter_count * PARTIAL_RESPONSE_CALLS / PARTIAL_RESPONSE_SHARE * limits.max_results)
 
 
@@ -112,7 +146,7 @@ def build_block_filters(
 ) -> list[LogFilter]:
     """Return the fewest filters with topics. Lists are preferred, as the backfill does."""
     plans = (plan for plan in _list_plans(source_filters, limits) if all(group.has_topics for group in plan))
-    plan = min(plans, key=lambda groups: sum(group.filter_count for group in groups))
+    plan = min(plans, key=_count_filters)
     return [log_filter for group in plan for log_filter in group.build_filters(matcher)]
 
 

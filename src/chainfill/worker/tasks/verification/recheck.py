@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.recheck.cursor import BLOCK_ATTEMPTS, BlockRange, Judgement, RecheckCursor
 from chainfill.ingest.recheck.excess import ExcessModel, ExcessRate
-from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload, estimate_task_rows, get_overlap_key
+from chainfill.ingest.recheck.filter_choice import (
+    FilterGroup,
+    PlanProgress,
+    Workload,
+    estimate_task_rows,
+    get_overlap_key,
+)
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import get_parent_mask
@@ -41,7 +47,6 @@ from chainfill.worker.tasks.verification.stored_rows import StoredRows
 
 BACKGROUND_REQUEST_COUNT = 3
 URGENT_REQUEST_COUNT = 8
-REPLAN_COST_RATIO = 1.1
 MAX_PLAN_COUNT = 6
 MAX_UNCONFIRMED_RUN = 8
 """After this many blocks in a row whose logs only other endpoints serve, the endpoint lacks the range."""
@@ -91,7 +96,7 @@ class Recheck:
         self._reference_logs: dict[int, ReferenceLog] = {}
         self._unconfirmed_blocks: set[int] = set()
         """Those that its queries lack. They count as progress only once it has confirmed another range."""
-        self._overload_count = self._examination_count = 0
+        self._overload_count = self._examination_count = self._query_count = 0
         self._last_block = task.last_block
         """It falls if the next task should have other filters."""
 
@@ -211,6 +216,7 @@ class Recheck:
             stream.cursor.return_query(query)
             del results[0]
             return
+        self._query_count += 1
         response = await self._examine_response(
             stream, query, self._parse_result(stream, query, results.pop(0))
         )
@@ -354,14 +360,14 @@ class Recheck:
             (item.cursor.count_unfinished_logs(), len(item.cursor.log_blocks)) for item in self._streams
         ]
         remaining_count, total_count = map(sum, zip(*shares, strict=True))
-        workload = self._get_workload(self._log_count * remaining_count // max(1, total_count))
-        other_plan = workload.choose_plan(self._source_filters, self._rates)
-        other_calls = workload.estimate_calls(other_plan, self._rates) + sum(
-            item.filter_count for item in other_plan
-        )
-        if workload.estimate_calls(self._plan, self._rates) > REPLAN_COST_RATIO * other_calls:
+        remaining = self._get_workload(self._log_count * remaining_count // max(1, total_count))
+        block_count = self._findings.next_block - self._task.first_block
+        finished = Workload(block_count, self._log_count - remaining.log_count, self._limits)
+        progress = PlanProgress(self._plan, self._query_count, finished, remaining)
+        is_trial = stream.group.key not in self._task.excess_rates and progress.is_at_start
+        if progress.has_cheaper_plan(self._source_filters, self._rates, is_trial):
             # Only a filter's first trial may end without progress, or the tasks could take turns for ever.
-            min_block = -1 if stream.group.key not in self._task.excess_rates else self._task.first_block
+            min_block = -1 if is_trial else self._task.first_block
             last_block = min(item.cursor.last_finished_block for item in self._streams)
             self._last_block = min(self._last_block, max(min_block, last_block))
 
