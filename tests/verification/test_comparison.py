@@ -1,12 +1,16 @@
 """The comparison of two reads by transaction hash and content."""
 
 import random
+import subprocess
+import sys
 from collections import Counter
 from dataclasses import replace
+from pathlib import Path
 
+import numpy as np
 import pytest
 
-from chainfill.verification.comparison import BlockTimestamps, find_differing_blocks
+from chainfill.verification.comparison import BlockTimestamps, find_differing_blocks, hash_logs
 from tests.model.logs.builders import Log, build_batch, generate_log
 
 LOG = Log(7, 1, 2, b"a" * 20, (b"t" * 32, b"u" * 32), b"d" * 37, b"b" * 32, b"h" * 32)
@@ -68,3 +72,33 @@ def test_result_equals_that_of_multisets(seed):
     expected = tuple(sorted({log.block_number for log in surplus}) for surplus in surpluses)
     batches = (build_batch([LOG, *items]).slice(1, 67) for items in (stored, fetched))
     assert tuple(find_differing_blocks(*batches)) == expected
+
+
+def test_rearranged_and_changed_words_of_long_data_count():
+    words = [random.Random(index).randbytes(8) for index in range(300)]
+    versions = {b"".join(words) + tail for tail in (b"", b"\0", b"ab", b"ba", bytes(32))}
+    for first in range(0, 300, 7):
+        for distance in 1, 2, 4, 128, 256:
+            swapped, second = list(words), (first + distance) % 300
+            swapped[first], swapped[second] = swapped[second], swapped[first]
+            versions.add(b"".join(swapped))
+    versions.update(list_byte_flips(b"".join(words)), list_byte_flips(bytes(1_100)))
+    hashes = hash_logs(build_batch([replace(LOG, data=data) for data in versions]))
+    assert len(set(hashes.value.tolist())) == len(versions)
+
+
+def test_block_hash_seed_and_positions_count_on_request():
+    logs = build_batch([replace(LOG, block_hash=item) for item in list_byte_flips(LOG.block_hash)])
+    values = {value for seed in (0, 1) for value in hash_logs(logs, seed, True).value.tolist()}
+    assert len(values) == 2 * len(logs)
+    assert hash_logs(logs, includes_position=True, rows=np.array([3])).position.tolist() == [1 << 32 | 2]
+
+
+def test_hashes_cannot_be_predicted_outside_the_process():
+    program = (
+        "from chainfill.verification.comparison import hash_logs;"
+        "from tests.model.logs.builders import Log, build_batch;"
+        "print(hash_logs(build_batch([Log()])).value[0])"
+    )
+    output = subprocess.check_output([sys.executable, "-c", program], cwd=Path(__file__).parents[2])
+    assert int(output) != hash_logs(build_batch([Log()])).value[0]

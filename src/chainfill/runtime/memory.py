@@ -65,6 +65,12 @@ def _generate_fill(builder: Any, target: Any, byte: Any, size: Any) -> Any:
     return builder.add(target, size)
 
 
+def _generate_folded_product(builder: Any, left: Any, right: Any) -> Any:
+    wide = ir.IntType(128)
+    product = builder.mul(builder.zext(left, wide), builder.zext(right, wide))
+    return builder.xor(builder.trunc(product, _INT64), builder.trunc(builder.lshr(product, wide(64)), _INT64))
+
+
 def _generate_difference_mask(builder: Any, left: Any, right: Any) -> Any:
     return builder.zext(builder.bitcast(builder.icmp_unsigned("!=", left, right), ir.IntType(32)), _INT64)
 
@@ -154,6 +160,9 @@ count_leading_zeros = _define_intrinsic(1, lambda builder, value: builder.ctlz(v
 shift_right = _define_intrinsic(2, lambda builder, value, count: builder.lshr(value, count))
 """A logical shift."""
 multiply_wrapping = _define_intrinsic(2, lambda builder, left, right: builder.mul(left, right))
+multiply_folding = _define_intrinsic(2, _generate_folded_product)
+"""The XOR of the two halves of the 128-bit product."""
+add_wrapping = _define_intrinsic(2, lambda builder, left, right: builder.add(left, right))
 count_set_bits = _define_intrinsic(1, lambda builder, value: builder.ctpop(value))
 count_trailing_zeros = _define_intrinsic(1, lambda builder, value: builder.cttz(value, ir.IntType(1)(0)))
 get_bit_length = _define_intrinsic(

@@ -21,6 +21,7 @@ from chainfill.storage.format.segment_index import SegmentIndex
 from chainfill.storage.format.whole_segment import decode_segment
 from chainfill.storage.format.writer import EncodedSegment
 from chainfill.storage.object_store.interface import ObjectStore
+from chainfill.storage.object_store.local import read_past_page_cache
 
 Result = TypeVar("Result")
 
@@ -197,6 +198,27 @@ class BlobStore:
             for request, download in zip(requests, downloads, strict=True):
                 results.update(zip(request, download, strict=True))
         return [results[part] for part in parts]
+
+    async def read_span(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], padding: int = 0) -> bytes:
+        """Return the object's bytes from the first of the ascending `parts` through the last.
+
+        For a single use: it fills neither the disk cache nor the page cache. Only `parts` are verified, and
+        not the `padding` bytes after them, which the object must have.
+        """
+        start, stop = parts[0].offset, parts[-1].offset + parts[-1].size + padding
+
+        def is_intact(data: bytes) -> bool:
+            view = memoryview(data)
+            return len(data) == stop - start and all(
+                compute_checksum(view[part.offset - start :][: part.size]) == part.checksum for part in parts
+            )
+
+        if os.path.exists(path := self.objects.get_local_path(blob.key) or self.cache.get_path(blob)):
+            with suppress(OSError):
+                if is_intact(data := await asyncio.to_thread(read_past_page_cache, path, start, stop)):
+                    return data
+        async with self._download_slots:
+            return await self.objects.read_blob(blob, start, stop, is_intact)
 
     def _find_local_parts(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]

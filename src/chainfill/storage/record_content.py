@@ -15,7 +15,7 @@ from chainfill.storage.format.decoder import PAUSED, RowDecoder, SegmentBytes
 from chainfill.storage.format.layout import PACKED_DATA, Footer, Part, RowGroup
 from chainfill.storage.format.whole_segment import BATCH_ROWS
 
-_DECODER_PADDING = bytes(32)
+DECODER_PADDING = bytes(32)
 _DATA_BUFFER_BYTES = 4_096
 
 
@@ -25,9 +25,13 @@ async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncGe
         if record.logs is None:
             continue
         async for batch in blobs.read_logs(record.logs):
-            logs = batch.slice_blocks(record.first_block, record.last_block)
-            if len(rows := logs.select(logs.source_mask & np.uint64(record.source_mask))):
+            if rows := drop_void_rows(record, batch):
                 yield rows
+
+
+def drop_void_rows(record: ManifestEntry, logs: LogBatch) -> LogBatch:
+    logs = logs.slice_blocks(record.first_block, record.last_block)
+    return logs.select(logs.source_mask & np.uint64(record.source_mask))
 
 
 async def read_first_rows(blobs: BlobStore, record: ManifestEntry, blocks: Sequence[int]) -> list[LogBatch]:
@@ -108,7 +112,7 @@ async def _read_row_groups(
     contents = dict(zip(parts, await blobs.read_parts(blob, parts), strict=True))
     return {
         group: SegmentBytes(
-            -1, contents[group] + _DECODER_PADDING, group.offset, group.dictionary_index, contents[dictionary]
+            -1, contents[group] + DECODER_PADDING, group.offset, group.dictionary_index, contents[dictionary]
         )
         for group, dictionary in dictionaries.items()
     }

@@ -11,7 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.content import HASH_MULTIPLIER, hash_rows
+from chainfill.model.logs.columns import BLOCK_NUMBER, BLOCK_TIMESTAMP
+from chainfill.model.logs.content import hash_rows
+from chainfill.model.logs.gather import get_column_address, get_row_count
+from chainfill.runtime.jit import kernel
+from chainfill.runtime.memory import get_address, load64
+
+_POSITION_MULTIPLIER = 0x5851F42D4C957F2D
 
 
 class LogHashes(NamedTuple):
@@ -25,7 +31,9 @@ class LogHashes(NamedTuple):
     @staticmethod
     def merge(parts: Sequence["LogHashes"]) -> "LogHashes":
         """Return the rows of all `parts`, in block order."""
-        merged = LogHashes(*map(np.concatenate, zip(np.empty((3, 0), np.int64), *parts, strict=True)))
+        if not (parts := [item for item in parts if len(item.value)]):
+            return LogHashes(*np.empty((3, 0), np.int64))
+        merged = parts[0] if len(parts) == 1 else LogHashes(*map(np.concatenate, zip(*parts, strict=True)))
         blocks = merged.block_number
         return merged.take(blocks.argsort(kind="stable")) if (blocks[1:] < blocks[:-1]).any() else merged
 
@@ -42,30 +50,44 @@ class BlockTimestamps:
 
     def __init__(self) -> None:
         self._parts: list[NDArray[np.int64]] = []
+        self._pairs = np.empty((2, 0), np.int64)
+        """Of the earlier parts, in block order."""
 
     def add_logs(self, logs: LogBatch) -> None:
         self._parts.append(_list_timestamps(logs))
 
     def find_differing_blocks(self, logs: LogBatch) -> list[int]:
         """Return the blocks in which one of the sorted `logs` has another known timestamp."""
-        if len(self._parts) != 1:
-            self._parts = [np.concatenate([np.empty((2, 0), np.int64), *self._parts], axis=1)]
+        if self._parts:
+            pairs, self._parts = np.concatenate([self._pairs, *self._parts], axis=1), []
+            self._pairs = pairs.take(pairs[0].argsort(kind="stable"), axis=1)
         blocks, timestamps = _list_timestamps(logs)
         if not len(blocks):
             return []
-        [stored] = self._parts
-        stored = stored[:, (stored[0] >= blocks[0]) & (stored[0] <= blocks[-1])]
-        differs = np.zeros(stored.shape[1], np.bool_)
-        for rows in blocks.searchsorted(stored[0]), blocks.searchsorted(stored[0], "right") - 1:
-            differs |= (blocks[rows] == stored[0]) & (timestamps[rows] != stored[1])
-        numbers: list[int] = np.unique(stored[0, differs]).tolist()
-        return numbers
+        start, stop = self._pairs[0].searchsorted((blocks[0], blocks[-1] + 1))
+        stored_blocks, stored_timestamps = self._pairs[:, start:stop]
+        differs = np.zeros(stop - start, np.bool_)
+        for rows in blocks.searchsorted(stored_blocks), blocks.searchsorted(stored_blocks, "right") - 1:
+            differs |= (blocks[rows] == stored_blocks) & (timestamps[rows] != stored_timestamps)
+        return sorted(set(stored_blocks[differs].tolist()))
 
 
 def _list_timestamps(logs: LogBatch) -> NDArray[np.int64]:
     """Return a row of block numbers and one of timestamps, without unknown and repeated ones."""
-    pairs = np.stack([logs.block_number, logs.block_timestamp])
-    return pairs[:, (pairs[1] != 0) & np.diff(pairs, prepend=-1).any(axis=0)]
+    pairs = np.empty((2, len(logs)), np.int64)
+    return pairs[:, : _copy_distinct_timestamps(logs.descriptor, pairs)].copy()
+
+
+@kernel
+def _copy_distinct_timestamps(descriptor: bytes, output: NDArray[np.int64]) -> int:
+    logs, count, previous = get_address(descriptor), 0, (-1, 0)
+    blocks, timestamps = get_column_address(logs, BLOCK_NUMBER), get_column_address(logs, BLOCK_TIMESTAMP)
+    for row in range(get_row_count(logs)):
+        pair = load64(blocks + 8 * row), load64(timestamps + 8 * row)
+        output[0, count], output[1, count] = pair
+        count += (pair[1] != 0) & ((pair[0] != previous[0]) | (pair[1] != previous[1]))
+        previous = pair
+    return count
 
 
 class BlockDifferences(NamedTuple):
@@ -78,12 +100,15 @@ class BlockDifferences(NamedTuple):
 
 
 def hash_logs(
-    logs: LogBatch, seed: int = 0, includes_block_hash: bool = False, includes_position: bool = False
+    logs: LogBatch,
+    seed: int = 0,
+    includes_block_hash: bool = False,
+    includes_position: bool = False,
+    rows: NDArray[np.int64] | None = None,
 ) -> LogHashes:
-    """The result does not keep `logs` alive. Equal logs match only under the same `seed`."""
-    values = hash_rows(logs, seed, includes_block_hash)
-    positions = logs.transaction_index.astype(np.int64) << 32 | logs.log_index
-    return LogHashes(logs.block_number.copy(), values, positions * includes_position)
+    """The result does not keep `logs` alive. Equal logs match only under the same `seed`, in one process."""
+    rows = np.arange(len(logs)) if rows is None else rows
+    return LogHashes(*hash_rows(logs, rows, seed, includes_block_hash, includes_position))
 
 
 def compare_hashes(stored: LogHashes, fetched: LogHashes) -> BlockDifferences:
@@ -103,7 +128,7 @@ def find_renumbered_blocks(stored: LogHashes, fetched: LogHashes) -> list[int]:
     if np.array_equal(stored.value, fetched.value) and np.array_equal(stored.position, fetched.position):
         return []
     numbered = (
-        item._replace(value=item.value + item.position * HASH_MULTIPLIER) for item in (stored, fetched)
+        item._replace(value=item.value + item.position * _POSITION_MULTIPLIER) for item in (stored, fetched)
     )
     return sorted(set(compare_hashes(*numbered).extra_blocks).difference(*compare_hashes(stored, fetched)))
 

@@ -1,4 +1,10 @@
-"""Kernels that hash and pair logs by their content: block number, transaction hash, address, topics, data."""
+"""Kernels that hash and pair logs by their content: block number, transaction hash, address, topics, data.
+
+A hash is a sum of products of 64-bit words, each offset by its own word of a random key, as in UMAC's NH.
+The key never leaves the process, so neither a contract nor a provider can choose logs that collide.
+"""
+
+import secrets
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,23 +25,38 @@ from chainfill.model.logs.columns import (
 )
 from chainfill.model.logs.gather import get_column_address, get_row_count
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
-from chainfill.runtime.memory import WORD_SIZE, get_address, load8, load64, multiply_wrapping, shift_right
+from chainfill.runtime.memory import (
+    WORD_SIZE,
+    add_wrapping,
+    get_address,
+    load8,
+    load32,
+    load64,
+    multiply_folding,
+)
 
-HASH_MULTIPLIER = 0x5851F42D4C957F2D
 _ADDRESS_SIZE, _TOPICS_SIZE = STRIDES[ADDRESS], STRIDES[TOPICS]
+_DATA_CHUNK_SIZE = 1024
+# Offsets in the key.
+_BLOCK_KEY, _TRANSACTION_KEY, _SCALAR_KEY, _CHAIN_KEY, _TOPICS_KEY, _DATA_KEY = 0, 32, 64, 112, 128, 256
+_KEY = secrets.token_bytes(_DATA_KEY + _DATA_CHUNK_SIZE)
 
 
-def hash_rows(logs: LogBatch, seed: int, includes_block_hash: bool) -> NDArray[np.int64]:
-    values = np.empty(len(logs), np.int64)
-    _hash_rows(logs.descriptor, seed, WORD_SIZE * includes_block_hash, values)
-    return values
+def hash_rows(
+    logs: LogBatch, rows: NDArray[np.int64], seed: int, includes_block_hash: bool, includes_position: bool
+) -> NDArray[np.int64]:
+    """Return three arrays for the `rows`, which are not checked: block numbers, hashes and positions."""
+    output = np.empty((3, len(rows)), np.int64)
+    _hash_rows(logs.descriptor, rows, _KEY, seed, WORD_SIZE * includes_block_hash, -includes_position, output)
+    return output
 
 
 def pair_rows(logs: LogBatch, other: LogBatch, compares_transactions: bool = True) -> NDArray[np.int64]:
     """Return for each row of `logs` the first unused row of `other` with the same content, or -1."""
     matches = np.empty(len(logs), np.int64)
     buckets, links = np.empty(2 << len(other).bit_length(), np.int64), np.empty(len(other), np.int64)
-    _pair_rows(logs.descriptor, other.descriptor, WORD_SIZE * compares_transactions, buckets, links, matches)
+    transaction_size = WORD_SIZE * compares_transactions
+    _pair_rows(logs.descriptor, other.descriptor, _KEY, transaction_size, buckets, links, matches)
     return matches
 
 
@@ -45,19 +66,26 @@ def have_equal_rows(logs: LogBatch, other: LogBatch) -> bool:
 
 
 @inline_subroutine
-def _mix(state: int, value: int) -> int:
-    """It is a bijection of each argument, so logs that differ in one word never collide."""
-    product = multiply_wrapping(state ^ value, HASH_MULTIPLIER)
-    return product ^ shift_right(product, 29)
+def _add_pair(state: int, key: int, first: int, second: int) -> int:
+    return add_wrapping(state, multiply_folding(first ^ load64(key), second ^ load64(key + 8)))
 
 
 @inline_subroutine
-def _mix_bytes(state: int, start: int, size: int) -> int:
-    for address in range(start, start + size - 7, 8):
-        state = _mix(state, load64(address))
-    for address in range(start + (size & -8), start + size):
-        state = _mix(state, load8(address))
-    return _mix(state, size)
+def _add_words(state: int, key: int, start: int, size: int) -> int:
+    """`size` is a multiple of 32."""
+    offset = 0
+    while offset < size:
+        word, word_key = start + offset, key + offset
+        state = _add_pair(state, word_key, load64(word), load64(word + 8))
+        state = _add_pair(state, word_key + 16, load64(word + 16), load64(word + 24))
+        offset += WORD_SIZE
+    return state
+
+
+@inline_subroutine
+def _finish_chunk(state: int, key: int) -> int:
+    """Return a hash of `state`, so that the same words of the key can be used again."""
+    return _add_pair(0, key + _CHAIN_KEY, state, 0)
 
 
 @inline_subroutine
@@ -67,22 +95,46 @@ def _locate_data(logs: int, row: int) -> tuple[int, int]:
     return get_column_address(logs, DATA) + load64(offsets), load64(offsets + 8) - load64(offsets)
 
 
-@subroutine
-def _hash_row(logs: int, row: int, seed: int, block_hash_size: int, transaction_size: int) -> int:
-    state = _mix(_mix(1, seed), load64(get_column_address(logs, BLOCK_NUMBER) + 8 * row))
-    state = _mix_bytes(state, get_column_address(logs, BLOCK_HASH) + WORD_SIZE * row, block_hash_size)
-    state = _mix_bytes(state, get_column_address(logs, TRANSACTION_HASH) + WORD_SIZE * row, transaction_size)
-    state = _mix_bytes(state, get_column_address(logs, ADDRESS) + _ADDRESS_SIZE * row, _ADDRESS_SIZE)
-    topics_size = WORD_SIZE * load8(get_column_address(logs, TOPIC_COUNT) + row)
-    state = _mix_bytes(state, get_column_address(logs, TOPICS) + _TOPICS_SIZE * row, topics_size)
-    data, data_size = _locate_data(logs, row)
-    return _mix_bytes(state, data, data_size)
+@inline_subroutine
+def _hash_row(logs: int, row: int, key: int, seed: int, block_hash_size: int, transaction_size: int) -> int:
+    address, (data, size) = get_column_address(logs, ADDRESS) + _ADDRESS_SIZE * row, _locate_data(logs, row)
+    topic_count = load8(get_column_address(logs, TOPIC_COUNT) + row)
+    state = _add_pair(0, key + _SCALAR_KEY, load64(get_column_address(logs, BLOCK_NUMBER) + 8 * row), seed)
+    state = _add_pair(state, key + _SCALAR_KEY + 16, load64(address), load64(address + 8))
+    state = _add_pair(state, key + _SCALAR_KEY + 32, load32(address + 16) | topic_count << 32, size)
+    block_hash = get_column_address(logs, BLOCK_HASH) + WORD_SIZE * row
+    state = _add_words(state, key + _BLOCK_KEY, block_hash, block_hash_size)
+    transaction_hash = get_column_address(logs, TRANSACTION_HASH) + WORD_SIZE * row
+    state = _add_words(state, key + _TRANSACTION_KEY, transaction_hash, transaction_size)
+    topics = get_column_address(logs, TOPICS) + _TOPICS_SIZE * row
+    state = _add_words(state, key + _TOPICS_KEY, topics, _TOPICS_SIZE)
+    while size >= _DATA_CHUNK_SIZE:
+        state = _finish_chunk(_add_words(state, key + _DATA_KEY, data, _DATA_CHUNK_SIZE), key)
+        data, size = data + _DATA_CHUNK_SIZE, size - _DATA_CHUNK_SIZE
+    state = _finish_chunk(_add_words(state, key + _DATA_KEY, data, size & -WORD_SIZE), key)
+    for offset in range(size & -WORD_SIZE, size):
+        state = _finish_chunk(_add_pair(state, key + _DATA_KEY, load8(data + offset), 0), key)
+    return state
 
 
 @kernel
-def _hash_rows(logs: bytes, seed: int, block_hash_size: int, output: NDArray[np.int64]) -> None:
-    for row in range(get_row_count(get_address(logs))):
-        output[row] = _hash_row(get_address(logs), row, seed, block_hash_size, WORD_SIZE)
+def _hash_rows(
+    descriptor: bytes,
+    rows: NDArray[np.int64],
+    key: bytes,
+    seed: int,
+    block_hash_size: int,
+    position_mask: int,
+    output: NDArray[np.int64],
+) -> None:
+    logs = get_address(descriptor)
+    for index in range(len(rows)):
+        row = rows[index]
+        position = load32(get_column_address(logs, TRANSACTION_INDEX) + 4 * row) << 32
+        position |= load32(get_column_address(logs, LOG_INDEX) + 4 * row)
+        output[0, index] = load64(get_column_address(logs, BLOCK_NUMBER) + 8 * row)
+        output[1, index] = _hash_row(logs, row, get_address(key), seed, block_hash_size, WORD_SIZE)
+        output[2, index] = position & position_mask
 
 
 @inline_subroutine
@@ -132,6 +184,7 @@ def _have_equal_rows(descriptor: bytes, other_descriptor: bytes) -> bool:
 def _pair_rows(
     descriptor: bytes,
     other_descriptor: bytes,
+    key: bytes,
     transaction_size: int,
     buckets: NDArray[np.int64],
     links: NDArray[np.int64],
@@ -147,10 +200,10 @@ def _pair_rows(
     for bucket in range(len(buckets)):
         buckets[bucket] = -1
     for row in range(len(links) - 1, start - 1, -1):
-        bucket = _hash_row(other, row, 0, 0, transaction_size) & len(buckets) - 1
+        bucket = _hash_row(other, row, get_address(key), 0, 0, transaction_size) & len(buckets) - 1
         links[row], buckets[bucket] = buckets[bucket], row
     for row in range(start, len(matches)):
-        bucket = _hash_row(logs, row, 0, 0, transaction_size) & len(buckets) - 1
+        bucket = _hash_row(logs, row, get_address(key), 0, 0, transaction_size) & len(buckets) - 1
         previous, candidate = -1, buckets[bucket]
         while candidate >= 0 and not _is_same_log(logs, row, other, candidate, transaction_size):
             previous, candidate = candidate, links[candidate]

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from chainfill.model import abi
 from chainfill.model.abi.model import Event
-from chainfill.model.config.model import ChainDefinition, Source
+from chainfill.model.config.model import ChainDefinition, FactoryRule, Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching.address_table import (
     AddressTable,
@@ -102,23 +102,39 @@ class Matcher:
         A parent that is itself a child counts only if it is in its child set already. To find several
         generations in one batch, add the result to the sets and repeat, in order of source depth.
         """
+        creation_masks = np.zeros(len(logs), np.uint64)
+        parts = []
+        for index, rule, rows in self._find_creation_rows(logs, source_mask):
+            creation_masks[rows] |= np.uint64(1 << index)
+            rows, addresses = abi.extract_addresses(logs, rows, rule.event, rule.path)
+            announced = Children(addresses, logs.block_number[rows], np.full(len(rows), index, np.uint8))
+            # Factories emit the zero address to say that they created nothing.
+            parts.append(announced.take(np.flatnonzero(addresses.any(axis=1))))
+        return creation_masks, Children.concatenate(parts)
+
+    def match_creations(self, logs: LogBatch, source_mask: int) -> NDArray[np.uint64]:
+        """Return the masks of `find_children`."""
+        creation_masks = np.zeros(len(logs), np.uint64)
+        for index, _, rows in self._find_creation_rows(logs, source_mask):
+            creation_masks[rows] |= np.uint64(1 << index)
+        return creation_masks
+
+    def _find_creation_rows(
+        self, logs: LogBatch, source_mask: int
+    ) -> Iterator[tuple[int, FactoryRule, NDArray[np.int64]]]:
+        """Yield each rule that has any creation events, with the index of its source and their rows."""
         rules = [
             (index, rule) for index, source in self._iterate_sources(source_mask) for rule in source.factories
         ]
         parent_matches = self.match(logs, sum({1 << rule.parent_index for _, rule in rules}))
-        creation_masks = np.zeros(len(logs), np.uint64)
-        parts = []
-        for index, rule in rules:
-            rows = _find_rows(parent_matches, 1 << rule.parent_index)
-            rows = _filter_event_rows(logs, rows, rule.event, self.definition.sources[rule.parent_index])
-            rows = rows[logs.block_number[rows] <= self.definition.sources[index].end_block]
+        parent_rows = parent_matches.astype(bool).nonzero()[0]
+        for index, rule in rules if len(parent_rows) else ():
+            rows = parent_rows[_find_rows(parent_matches[parent_rows], 1 << rule.parent_index)]
             if len(rows):
-                creation_masks[rows] |= np.uint64(1 << index)
-                rows, addresses = abi.extract_addresses(logs, rows, rule.event, rule.path)
-                announced = Children(addresses, logs.block_number[rows], np.full(len(rows), index, np.uint8))
-                # Factories emit the zero address to say that they created nothing.
-                parts.append(announced.take(np.flatnonzero(addresses.any(axis=1))))
-        return creation_masks, Children.concatenate(parts)
+                rows = _filter_event_rows(logs, rows, rule.event, self.definition.sources[rule.parent_index])
+                rows = rows[logs.block_number[rows] <= self.definition.sources[index].end_block]
+            if len(rows):
+                yield index, rule, rows
 
     def _match_rows(
         self, logs: LogBatch, lookups: bytes, source_mask: int, any_address_mask: int

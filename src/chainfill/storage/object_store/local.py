@@ -59,6 +59,22 @@ def read_aligned_blocks(file: BinaryIO, size: int) -> Iterator[memoryview]:
             size -= count
 
 
+def read_past_page_cache(path: str | Path, start: int, stop: int) -> bytes:
+    """Read a range with O_DIRECT if the file system allows it. The result is short if the file is."""
+    offset, parts = start - start % mmap.PAGESIZE, []
+    with open(path, "rb", buffering=0) as file:
+        with contextlib.suppress(OSError, AttributeError), _borrow_aligned_buffer() as buffer:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+            while offset < stop:
+                view = buffer[: stop - offset + -stop % mmap.PAGESIZE]
+                count = os.preadv(file.fileno(), [view], offset)
+                parts.append(bytes(view[max(0, start - offset) : min(count, stop - offset)]))
+                offset = offset + count if count == len(view) else stop
+            return b"".join(parts)
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
+        return os.pread(file.fileno(), stop - start, start)
+
+
 def _write_past_page_cache(descriptor: int, data: Block) -> int:
     """Write the whole pages of `data` with O_DIRECT, as far as the file system allows. Return their size.
 

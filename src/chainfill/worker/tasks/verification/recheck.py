@@ -20,7 +20,6 @@ from chainfill.ingest.recheck.filter_choice import (
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import get_parent_mask
-from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.calls import CallResult
@@ -43,6 +42,7 @@ from chainfill.worker.tasks.verification.range_reader import (
     count_batch_queries,
 )
 from chainfill.worker.tasks.verification.settler import EARLIER_READ
+from chainfill.worker.tasks.verification.stored_hashes import load_stored_hashes
 from chainfill.worker.tasks.verification.stored_rows import StoredRows
 
 BACKGROUND_REQUEST_COUNT = 3
@@ -134,34 +134,23 @@ class Recheck:
         return Workload(self._task.last_block - self._findings.next_block + 1, log_count, self._limits)
 
     async def _hash_stored_rows(self) -> None:
-        task, no_blocks = self._task, np.empty(0, np.int64)
+        task = self._task
         filters = [
             (group, item) for group in self._plan for item in group.build_filters(self._stored.matcher)
         ]
-        hashes: list[list[LogHashes]] = [[] for _ in filters]
-        blocks, self._log_count = [[no_blocks] for _ in filters], 0
-        self._timestamps = BlockTimestamps()
-        async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
-            self._timestamps.add_logs(rows)
-            row_hashes = self._stored.hash_rows(index, rows, self._includes_block_hash)
-            # A creation log is among the events too.
-            is_counted = self._stored.partitions[index].kind is RecordKind.EVENTS or not task.event_mask
-            self._log_count += len(rows) * is_counted
-            for (_, log_filter), own_hashes, own_blocks in zip(filters, hashes, blocks, strict=True):
-                own_hashes.append(row_hashes.take(log_filter.match(rows)))
-                own_blocks += [own_hashes[-1].block_number] * is_counted
-        for group, log_filter in filters:
-            stored, log_blocks = LogHashes.merge(hashes.pop(0)), np.sort(np.concatenate(blocks.pop(0)))
-            cursor = RecheckCursor(
-                stored, log_blocks, (task.first_block, task.last_block), self._models[group.key]
-            )
+        loaded = await load_stored_hashes(
+            self._stored, task, [log_filter for _, log_filter in filters], self._includes_block_hash
+        )
+        self._timestamps, self._log_count = loaded.timestamps, loaded.log_count
+        self._log_blocks = loaded.distinct_blocks
+        for (group, log_filter), stored in zip(filters, loaded.by_filter, strict=True):
+            cursor = RecheckCursor(*stored, (task.first_block, task.last_block), self._models[group.key])
             self._streams.append(_Stream(group, log_filter, cursor))
-        log_blocks = np.concatenate([no_blocks, *(item.cursor.log_blocks for item in self._streams)])
-        self._log_blocks = np.unique(log_blocks)
-        gaps = find_implausible_gaps(log_blocks, task.first_block, task.last_block)
+        gaps = find_implausible_gaps(self._log_blocks, task.first_block, task.last_block)
         self._findings.report.implausible_gaps = [*gaps]
         if self._log_count:
-            overlap = ExcessRate(0.0, max(0.0, len(log_blocks) / self._log_count - 1))
+            match_count = sum(len(item.log_blocks) for item in loaded.by_filter)
+            overlap = ExcessRate(0.0, max(0.0, match_count / self._log_count - 1))
             self._record_rate(get_overlap_key(self._plan), overlap)
 
     def _record_rate(self, key: str, rate: ExcessRate) -> None:
@@ -262,10 +251,8 @@ class Recheck:
             logs = _sort_by_block(drop_unrequested_logs(result.logs, stream.log_filter, *query))
         except InvalidResponseError as error:
             return str(error)
-        expected = self._stored.select_expected_rows(logs)
-        return _Response(
-            logs, self._stored.hash_partitions(expected, self._includes_block_hash), result.raw_log_count
-        )
+        hashes = self._stored.hash_expected_rows(logs, self._includes_block_hash)
+        return _Response(logs, hashes, result.raw_log_count)
 
     async def _read_response(self, stream: _Stream, query: BlockRange) -> _Response | str:
         return self._parse_result(

@@ -1,11 +1,13 @@
 """The stored rows that a verification task compares, and the rows that their records should have."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
@@ -13,8 +15,8 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.storage import BlobStore
-from chainfill.storage.record_builder import select_rows
-from chainfill.storage.record_content import read_block_rows, read_record_rows
+from chainfill.storage.record_content import read_block_rows
+from chainfill.storage.record_scan import scan_records
 from chainfill.verification.comparison import LogHashes, hash_logs
 
 
@@ -32,10 +34,17 @@ class Partition(NamedTuple):
     def select_stored_rows(self, rows: LogBatch) -> LogBatch:
         return rows.select(rows.source_mask & np.uint64(self.record_mask))
 
+    def match_rows(self, matcher: Matcher, logs: LogBatch) -> NDArray[np.uint64]:
+        """Return the sources for which it should have each of the sorted `logs`."""
+        match = matcher.match if self.kind is RecordKind.EVENTS else matcher.match_creations
+        masks, numbers = match(logs, self.source_mask), logs.block_number
+        for first, last in self.blocks.list_gaps(numbers.item(0), numbers.item(-1)) if logs else ():
+            masks[numbers.searchsorted(first) : numbers.searchsorted(last, "right")] = 0
+        return masks
+
     def select_expected_rows(self, matcher: Matcher, logs: LogBatch) -> LogBatch:
         """`logs` must be sorted."""
-        covered = LogBatch.concatenate([logs.slice_blocks(*blocks) for blocks in self.blocks])
-        return select_rows(matcher, self.kind, self.source_mask, covered)[0]
+        return logs.select(self.match_rows(matcher, logs))
 
 
 class StoredRows:
@@ -52,12 +61,18 @@ class StoredRows:
         self.partitions = _list_partitions(matcher.definition, records, event_mask, child_mask)
         self._blobs = blobs
 
-    async def iterate_rows(self, first_block: int, last_block: int) -> AsyncIterator[tuple[int, LogBatch]]:
+    async def iterate_rows(
+        self, first_block: int, last_block: int
+    ) -> AsyncGenerator[tuple[int, LogBatch], None]:
         """Yield small batches, each with the index of its partition."""
         for index, partition in enumerate(self.partitions):
-            async for rows in read_record_rows(self._blobs, *partition.records):
-                yield index, partition.select_stored_rows(rows.slice_blocks(first_block, last_block))
-                await asyncio.sleep(0)  # Cached and inline records never yield, and heartbeats must go on.
+            batches = scan_records(self._blobs, partition.records, first_block, last_block)
+            async with contextlib.aclosing(batches):
+                async for rows in batches:
+                    yield index, partition.select_stored_rows(rows)
+                    await asyncio.sleep(
+                        0
+                    )  # Cached and inline records never yield, and heartbeats must go on.
 
     async def read_rows(self, blocks: range) -> list[LogBatch]:
         """Return the rows of a few `blocks`, by partition."""
@@ -90,12 +105,26 @@ class StoredRows:
             sum(map(bool, self.select_events(await self.read_rows(range(number, number + 1))))) > 1
         )
 
-    def hash_rows(self, index: int, rows: LogBatch, includes_block_hash: bool = False) -> LogHashes:
+    def hash_rows(
+        self,
+        index: int,
+        logs: LogBatch,
+        includes_block_hash: bool = False,
+        rows: NDArray[np.int64] | None = None,
+    ) -> LogHashes:
         """`index` is that of a partition. Only the positions of events are served."""
-        return hash_logs(rows, index, includes_block_hash, self.partitions[index].kind is RecordKind.EVENTS)
+        is_events = self.partitions[index].kind is RecordKind.EVENTS
+        return hash_logs(logs, index, includes_block_hash, is_events, rows)
 
-    def hash_partitions(self, batches: Sequence[LogBatch], includes_block_hash: bool = False) -> LogHashes:
-        return LogHashes.merge([self.hash_rows(*item, includes_block_hash) for item in enumerate(batches)])
+    def hash_partitions(self, batches: Sequence[LogBatch]) -> LogHashes:
+        return LogHashes.merge([self.hash_rows(*item) for item in enumerate(batches)])
+
+    def hash_expected_rows(self, logs: LogBatch, includes_block_hash: bool = False) -> LogHashes:
+        """Hash the rows of `select_expected_rows` without copying them."""
+        matches = (item.match_rows(self.matcher, logs).astype(bool).nonzero()[0] for item in self.partitions)
+        return LogHashes.merge(
+            [self.hash_rows(index, logs, includes_block_hash, rows) for index, rows in enumerate(matches)]
+        )
 
 
 def list_block_hashes(batches: Iterable[LogBatch]) -> list[bytes]:
