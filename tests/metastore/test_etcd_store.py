@@ -7,6 +7,7 @@ import secrets
 import pytest
 
 from chainfill.metastore.backends.etcd import store as etcd_store
+from chainfill.metastore.backends.etcd.channel import EtcdChannel
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.store import EtcdStore
 from chainfill.metastore.checksums import add_checksum
@@ -71,6 +72,32 @@ async def test_new_client_reads_during_a_stall(etcd_location, member):
     member.is_stalled = True
     async with EtcdStore(etcd_location) as new_store:
         assert await new_store.get("absent") is None
+
+
+@pytest.fixture
+def connection_attempts(monkeypatch):
+    """Each handshake takes longer than the hedge delay of a later read."""
+    create_connection, addresses = EtcdChannel._create_connection, []
+
+    async def create_slow_connection(channel):
+        addresses.append(channel._address)
+        await asyncio.sleep(1.5 * etcd_store.MIN_HEDGE_DELAY_SECONDS)
+        return await create_connection(channel)
+
+    monkeypatch.setattr(EtcdChannel, "_create_connection", create_slow_connection)
+    monkeypatch.setattr(etcd_store, "HANDSHAKE_HEDGE_DELAY_SECONDS", 60)
+    return addresses
+
+
+async def test_stores_of_one_process_make_one_handshake(etcd_location, connection_attempts):
+    url = etcd_location.urls[0]
+    location = dataclasses.replace(etcd_location, urls=(url, f"{url}/another-member"))
+    async with EtcdStore(location) as parent:
+        for _ in range(2):
+            async with EtcdStore(location, parent) as store:
+                assert await store.get("absent") is None
+        assert await parent.get("absent") is None
+    assert len(connection_attempts) == 1
 
 
 async def test_pending_read_goes_to_a_member_that_has_restarted(etcd_location, monkeypatch):

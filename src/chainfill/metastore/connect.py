@@ -16,19 +16,24 @@ class FormatVersionError(ChainfillError):
     """The store has no format version, or one that this version of chainfill cannot read."""
 
 
-def create_metadata_store(location: MetadataLocation) -> MetadataStore:
-    """Return a client without contacting the store."""
+def create_metadata_store(location: MetadataLocation, parent: MetadataStore | None = None) -> MetadataStore:
+    """Return a client without contacting the store.
+
+    `parent` has the same location and event loop, and is closed later. Its connections to etcd are shared.
+    """
     if isinstance(location, SqliteLocation):
         return SqliteStore(location.path)
     # Deferred: `chainfill run` starts sooner without gRPC.
     from chainfill.metastore.backends.etcd.store import EtcdStore
 
-    return EtcdStore(location)
+    return EtcdStore(location, parent if isinstance(parent, EtcdStore) else None)
 
 
-async def open_metadata_store(location: MetadataLocation, must_exist: bool = False) -> MetadataStore:
+async def open_metadata_store(
+    location: MetadataLocation, must_exist: bool = False, parent: MetadataStore | None = None
+) -> MetadataStore:
     """Connect and check the format version. An empty store is given one, or with `must_exist` is refused."""
-    store = create_metadata_store(location)
+    store = create_metadata_store(location, parent)
     expected = str(FORMAT_VERSION).encode()
     try:
         while (found := await store.get(FORMAT_VERSION_KEY)) is None:

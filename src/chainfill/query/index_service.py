@@ -160,7 +160,7 @@ async def run_index_service(settings: ProcessSettings, config: Config) -> None:
     os.nice(NICENESS)
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
-        contextlib.aclosing(open_object_store(settings.objects)) as objects,
+        contextlib.aclosing(open_object_store(settings.objects, store)) as objects,
         asyncio.TaskGroup() as tasks,
     ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)

@@ -11,7 +11,6 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from chainfill.metastore.active_config import RETRY_SECONDS, read_node_chains
-from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.metastore.stored_config import CONFIG_KEY, decode_config
 from chainfill.model.config.changes import describe_changes
@@ -99,10 +98,14 @@ class ConfigComparison:
 
 @contextlib.asynccontextmanager
 async def report_config_differences(
-    plan: NodePlan, config_path: Path, data_directory: Path, chains: dict[str, ChainConfig]
+    plan: NodePlan,
+    store: MetadataStore,
+    config_path: Path,
+    data_directory: Path,
+    chains: dict[str, ChainConfig],
 ) -> AsyncIterator[None]:
     comparison = ConfigComparison(plan.name, plan.secret, config_path, data_directory.absolute(), chains)
-    async with create_metadata_store(plan.stores.metadata) as store, asyncio.TaskGroup() as group:
+    async with asyncio.TaskGroup() as group:
         with contextlib.suppress(MetadataUnavailableError):
             await comparison.refresh(store)
         task = group.create_task(comparison.follow(store))

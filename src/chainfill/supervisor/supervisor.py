@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterat
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
 from chainfill.runtime.files import raise_open_file_limit, sync_path
@@ -136,6 +136,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         connection = asyncio.create_task(forks.connect())
         await asyncio.sleep(0)
         # Imported while the fork server imports its own modules, so that they do not delay the start.
+        from chainfill.metastore.connect import create_metadata_store
         from chainfill.supervisor.certificates import write_certificates
         from chainfill.supervisor.config_publishing import StartingNode
         from chainfill.supervisor.config_warning import report_config_differences
@@ -169,11 +170,12 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
                     await member.is_ready.wait()
         if options.stores_only:
             await asyncio.Future()
+        store = await cleanup.enter_async_context(create_metadata_store(metadata))
         if not deployment.is_self_contained:
             from chainfill.supervisor.replication_factor import check_replication_factor
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
-            checks.create_task(check_replication_factor(plans[0]))
+            checks.create_task(check_replication_factor(plans[0], store))
         names, chains = [plan.name for plan in plans], forks.config.chains
         node = StartingNode(
             names,
@@ -184,7 +186,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             replaces_secret=options.replaces_secret,
             has_generated_secret=deployment.is_self_contained and not has_secret_file,
         )
-        await _join_cluster(deployment, node, new_marker, empty_store_reason)
+        await _join_cluster(deployment, store, node, new_marker, empty_store_reason)
         record_metadata(plans[0].directory)
         if isinstance(bucket := plans[0].stores.objects, S3Location) and roles != {Role.METADATA}:
             from chainfill.supervisor.bucket_marker import check_bucket
@@ -194,7 +196,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             )
         (directory / "observed_config.toml").unlink(missing_ok=True)  # Format 3 kept this copy of the file.
         await cleanup.enter_async_context(
-            report_config_differences(plans[0], options.config_path, directory, chains)
+            report_config_differences(plans[0], store, options.config_path, directory, chains)
         )
         local_api = create_local_api(directory, plans)
         specs = [
@@ -302,7 +304,11 @@ def _explain_empty_store(plans: Sequence[NodePlan], directory: Path) -> str | No
 
 
 async def _join_cluster(
-    deployment: Deployment, node: "StartingNode", new_marker: Path, empty_store_reason: str | None
+    deployment: Deployment,
+    parent: MetadataStore,
+    node: "StartingNode",
+    new_marker: Path,
+    empty_store_reason: str | None,
 ) -> None:
     """Wait until the store answers, refuse another format version or secret, and publish the file."""
     from chainfill.metastore.connect import create_metadata_store, ensure_store_id, open_metadata_store
@@ -319,20 +325,20 @@ async def _join_cluster(
     while True:
         try:
             if empty_store_reason is not None:
-                async with create_metadata_store(location) as store:
+                async with create_metadata_store(location, parent) as store:
                     await wait_for_initialization(store, empty_store_reason)
             if not deployment.is_self_contained:
                 # Opening the store may upgrade its format, which must not happen under an older leader.
-                async with create_metadata_store(location) as store:
+                async with create_metadata_store(location, parent) as store:
                     if not node.replaces_secret:
                         await check_secret(store, node.secret, can_lead)
                     await wait_for_compatible_leader(store, node.secret)
                     if not can_lead:
                         await wait_for_config_migration(store)
-            async with await open_metadata_store(location, empty_store_reason is not None) as store:
+            async with await open_metadata_store(location, empty_store_reason is not None, parent) as store:
                 await ensure_store_id(store)
             # Another client, since the first takes a new store id for a replaced store.
-            async with await open_metadata_store(location, must_exist=True) as store:
+            async with await open_metadata_store(location, must_exist=True, parent=parent) as store:
                 await publish_file(store, node)
             if new_marker.exists():
                 new_marker.unlink()

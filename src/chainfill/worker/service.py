@@ -386,7 +386,7 @@ async def run_worker(settings: ProcessSettings, config: Config) -> None:
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
         RpcTransport() as transport,
-        contextlib.aclosing(open_object_store(settings.objects)) as objects,
+        contextlib.aclosing(open_object_store(settings.objects, store)) as objects,
     ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)

@@ -52,6 +52,10 @@ class EtcdChannel(Channel):
             *self._address, ssl=tls_context if is_secure else None, codec=_MessageCodec(), config=config
         )
 
+    @property
+    def is_connected(self) -> bool:
+        return self._connected
+
     async def connect(self) -> None:
         """Concurrent callers share one attempt, and a caller's timeout does not abort its handshake."""
         if self._connected:

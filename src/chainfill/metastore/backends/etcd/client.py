@@ -76,6 +76,9 @@ class EtcdClient:
         self._login_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._channels: dict[str, EtcdChannel] = {}
 
+    def is_connected(self, url: str) -> bool:
+        return url in self._channels and self._channels[url].is_connected
+
     async def call(self, url: str, request: Request[Response], timeout: float) -> Response:
         """Send `request` to the member at `url`. Raises `EtcdCallError`."""
         # grpclib cancels a task to deliver an error, and would swallow a simultaneous cancellation of ours.

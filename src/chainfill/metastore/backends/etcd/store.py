@@ -60,6 +60,8 @@ MIN_CACHED_VALUE_BYTES = 1 << 14
 MAX_CACHED_VALUE_COUNT = 4
 MIN_HEDGE_DELAY_SECONDS = 0.2
 MAX_HEDGE_DELAY_SECONDS = 2.0
+HANDSHAKE_HEDGE_DELAY_SECONDS = 0.75
+"""Before a store's first reply. When a cluster starts, each early hedge would cost etcd another handshake."""
 TRIAL_INTERVAL_SECONDS = 2.0
 MIN_READ_TIMEOUT_SECONDS = 3.0
 CALL_TIMEOUT_SECONDS = 10.0
@@ -81,9 +83,11 @@ def build_logged_read(request: RangeRequest | TransactionRequest, absent_key: by
 
 
 class EtcdStore(CheckedStore):
-    def __init__(self, location: EtcdLocation) -> None:
+    def __init__(self, location: EtcdLocation, parent: "EtcdStore | None" = None) -> None:
+        """With `parent`, it uses that store's connections, but keeps its own latencies and store id."""
         super().__init__()
-        self._client = EtcdClient(location)
+        self._client: EtcdClient = parent._client if parent else EtcdClient(location)
+        self._parent = parent
         self._urls = location.urls
         self._prefix = location.key_prefix.encode()
         self._preferred_url = self._urls[0]
@@ -194,7 +198,8 @@ class EtcdStore(CheckedStore):
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        await self._client.close()
+        if self._parent is None:
+            await self._client.close()
 
     def _start_call(self, url: str, request: Request[Response]) -> asyncio.Task[Response]:
         start_time = time.monotonic()
@@ -232,7 +237,10 @@ class EtcdStore(CheckedStore):
 
     async def _read_ranges(self, request: RangeRequest | TransactionRequest) -> list[RangeResponse]:
         """Send a linearizable read to more and more members, and return the first reply."""
-        first_index = self._urls.index(self._preferred_url)
+        first_url = self._preferred_url
+        if not self._latencies:
+            first_url = next(filter(self._client.is_connected, self._urls), first_url)
+        first_index = self._urls.index(first_url)
         queue = list(self._urls[first_index:] + self._urls[:first_index]) * ATTEMPTS_PER_MEMBER
         hedge_delay = self._get_hedge_delay()
         timeout = max(MIN_READ_TIMEOUT_SECONDS, 4 * hedge_delay) if self._latencies else CALL_TIMEOUT_SECONDS
@@ -250,6 +258,8 @@ class EtcdStore(CheckedStore):
             if url is not None:
                 queue.remove(url)
                 pending[self._start_read(url, request, is_logged)] = url
+                if not (self._latencies or self._client.is_connected(url)):
+                    next_delay = HANDSHAKE_HEDGE_DELAY_SECONDS
             elif time.monotonic() >= check_time and hedge_delay <= MAX_STALL_CHECK_DELAY_SECONDS:
                 self._start_stall_checks(pending.values())
             done, _ = await asyncio.wait(pending, timeout=next_delay, return_when=asyncio.FIRST_COMPLETED)

@@ -6,16 +6,16 @@ import time
 
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
-from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import ObjectStoreError
 
 
 class Membership:
-    def __init__(self, location: ReplicatedLocation) -> None:
-        # A connection of its own: these reads are slow in a busy worker, and would raise the hedge delay
+    def __init__(self, location: ReplicatedLocation, parent: MetadataStore | None = None) -> None:
+        # A client of its own: these reads are slow in a busy worker, and would raise the hedge delay
         # of the reads that find a new leader.
-        self.store = create_metadata_store(location.metadata)
+        self.store = create_metadata_store(location.metadata, parent)
         self._first_addresses = location.addresses
         self.nodes: tuple[StorageNode, ...] = ()
         self._read_time = 0.0

@@ -11,7 +11,7 @@ import msgspec
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import MIGRATED_PREFIX, StorageNode
-from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
@@ -44,10 +44,10 @@ MAX_DELETION_KEY_COUNT = 1000
 
 
 class ReplicatedStore(ObjectStore):
-    def __init__(self, location: ReplicatedLocation) -> None:
+    def __init__(self, location: ReplicatedLocation, metadata: MetadataStore | None = None) -> None:
         self.replication_factor = location.replication_factor
         self.client = StorageClient(location)
-        self.membership = Membership(location)
+        self.membership = Membership(location, metadata)
         self.pacer = SweepPacer()
         self._location = location
         self._reader = ReplicaReader(self.client, self.membership, location.local_node)
