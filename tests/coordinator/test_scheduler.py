@@ -337,3 +337,21 @@ def test_long_task_without_a_status_is_split_before_a_short_one():
         assert scheduler.adopt_task(Task(name, "test", DEFINITION.version, 0, first_block, last_block, 0b111))
     scheduler.update_task(TaskStatus("short", 5_000, 9_999, 20, scanned_block=4_999, call_count=20))
     assert scheduler.choose_splits(2, True) == ["long"]
+
+
+@pytest.mark.parametrize(
+    ("has_rate_limit", "worker_count", "block_count", "is_expected"),
+    [
+        (False, 300, 10**7, True),
+        (True, 300, 10**7, False),
+        (False, 16, 10**7, False),
+        (False, 300, 1000, False),
+    ],
+)
+def test_high_rate_is_expected_only_of_many_workers_on_a_long_chain(
+    has_rate_limit, worker_count, block_count, is_expected
+):
+    sizer = TaskSizer()
+    assert not sizer.expects_high_rate
+    sizer.observe_load(BackfillLoad(has_rate_limit, False, worker_count, 0, block_count), 0)
+    assert sizer.expects_high_rate is is_expected

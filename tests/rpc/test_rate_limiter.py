@@ -23,6 +23,24 @@ def test_ramps_to_thousands_of_calls_per_second():
     assert limiter.rate > 3_000
 
 
+def test_fast_start_ramps_sooner():
+    default_limiter, fast_limiter = RateLimiter(), RateLimiter()
+    fast_limiter.enable_fast_start()
+    for limiter in (default_limiter, fast_limiter):
+        run_clients(limiter, TokenBucket(1e9), 1.5)
+    assert fast_limiter.rate > 10 * default_limiter.rate
+
+
+@pytest.mark.parametrize("rate", [25, 150, 600])
+@pytest.mark.parametrize(("provider_type", "min_share"), [(TokenBucket, 0.95), (FixedWindow, 0.84)])
+def test_fast_start_learns_an_unknown_limit(provider_type, min_share, rate):
+    limiter = RateLimiter()
+    limiter.enable_fast_start()
+    result = run_clients(limiter, provider_type(rate), SECONDS)
+    assert result.accepted_count >= min_share * rate * SECONDS
+    assert result.refused_share < 0.02
+
+
 def test_never_exceeds_a_configured_rate():
     assert 990 <= run_clients(RateLimiter(100), TokenBucket(1e9), 10).accepted_count <= 1_005
 

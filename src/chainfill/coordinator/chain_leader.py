@@ -334,6 +334,8 @@ class ChainLeader:
             or time.monotonic() - self._failure_time < FAILURE_BACKOFF_SECONDS
         ):
             return None
+        if self.scheduler.sizer.expects_high_rate:
+            self._permits.enable_fast_start(self.name)
         limits = ProviderLimits(
             self._permits.get_range_cap(self.name),
             self._permits.allows_topic_scans(self.name),

@@ -140,7 +140,7 @@ class TaskSizer:
         self._busy_time = -math.inf
         """When the rate was last used up, or not known."""
         self.is_spare_rate_transient = False
-        self.discovery_task_count = self._data_task_count = 1
+        self.discovery_task_count, self._data_task_count = 1, 0
         """The whole chain is divided among at least this many tasks of each kind."""
         self.ignores_slow_start = False
         """The rate is growing towards an unknown limit, and further tasks are cheap enough to risk."""
@@ -152,6 +152,11 @@ class TaskSizer:
         self._has_ignored_slow_start = False
         self._observation_time = math.inf
         self._range_cap: int | None = None
+
+    @property
+    def expects_high_rate(self) -> bool:
+        """Whether a long chain has many workers, and no rate limit has shown."""
+        return self._data_task_count > 0
 
     def observe_load(self, load: BackfillLoad, now: float) -> None:
         self.is_limit_new = load.has_rate_limit and self._has_ignored_slow_start

@@ -140,6 +140,10 @@ class LocalPermitSource:
         """Return how long the requests of `node` must wait before they are enqueued."""
         return self.reachability[chain].get_pause_seconds(node, self._loop.time())
 
+    def enable_fast_start(self, chain: str) -> None:
+        """Let the rates of the chain's endpoints grow faster until their first refusal."""
+        self._pool.enable_fast_start(chain)
+
     def get_waiting_count(self, chain: str) -> int:
         """Count the backfill requests that wait for a permit."""
         return self._pool.get_waiting_count(chain)

@@ -241,6 +241,10 @@ class EndpointPool:
         state.trust.import_state(copy.deepcopy(saved))
         self._chains[chain_name].limits_epoch += 1
 
+    def enable_fast_start(self, chain_name: str) -> None:
+        for state in self._chains[chain_name].endpoints:
+            state.limiter.enable_fast_start()
+
     def get_waiting_count(self, chain_name: str) -> int:
         return self._chains[chain_name].backfill_count
 

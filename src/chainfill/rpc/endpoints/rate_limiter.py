@@ -27,6 +27,8 @@ MIN_RATE = 0.2
 MAX_RATE = 1e6
 SLOW_START_GAIN = 3.0
 """Calls per second added for each accepted call."""
+FAST_START_GAIN = 9.0
+"""It reaches 10,000 calls a second 1.5 s sooner, and doubles the refusals of a limit's first discovery."""
 BURST_SECONDS = 0.05
 IDLE_MEMORY_SECONDS = 0.5
 MIN_PAUSE = 0.2
@@ -59,6 +61,8 @@ class RateLimiter:
         self.rate = max_rate or INITIAL_RATE
         self.window = CallWindow(max_rate)
         self.estimated_limit: float | None = None
+        self._initial_gain = SLOW_START_GAIN
+        """Until the first pause."""
         self._next_time = self._next_head_time = -math.inf
         self._pause_time = self._resume_time = -math.inf
         self._idle_seconds = 0.0
@@ -121,6 +125,9 @@ class RateLimiter:
         self._sequence += extra_weight
         self._next_time += extra_weight / self.rate
 
+    def enable_fast_start(self) -> None:
+        self._initial_gain = FAST_START_GAIN
+
     def limit_rate(self, max_rate: float | None) -> None:
         """Apply a configured limit. The lowest one of an account holds."""
         if max_rate is not None and max_rate < self.max_rate:
@@ -154,7 +161,8 @@ class RateLimiter:
         self._refusal_score = max(0.0, score)
         if not grant.was_paced:
             return
-        rate = self.rate + SLOW_START_GAIN * weight
+        has_paused = self._resume_time > -math.inf
+        rate = self.rate + (SLOW_START_GAIN if has_paused or self.has_limit else self._initial_gain) * weight
         if self.estimated_limit is not None:
             self._progress += weight / max(self.rate, self.estimated_limit) / self._period
             excess = max(0.0, self._progress - 1)
