@@ -134,6 +134,8 @@ class VerificationTask(Struct, frozen=True):
     """By source fingerprint, the last blocks whose logs only their blooms have shown."""
     has_excluded_endpoint: bool = False
     """`limits` lacks an endpoint that may have the blocks, and so may have caused their marks."""
+    is_repair_pending: bool = False
+    """An operator's repair may have removed a log from some of `records`, and not yet from the others."""
 
     @property
     def last_record_block(self) -> int:

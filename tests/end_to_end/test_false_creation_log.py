@@ -2,10 +2,8 @@
 
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_operator_commands import start_command
-from tests.harness.known_issues import check_expected, mark_known_issue
 
 
-@mark_known_issue("journal/bug-false-log-outlasts-its-fault.md")
 def test_repair_removes_a_false_child_that_a_verification_has_added(testbed):
     simulator = testbed.start_simulator(
         "small", {"chain.block_time": 0, "chain.child_count": 10_000}, scale=0.2
@@ -23,6 +21,6 @@ def test_repair_removes_a_false_child_that_a_verification_has_added(testbed):
     chain.post("provider", log_faults=[])
     repair = start_command(testbed, indexer, "repair", "sim", "--from-block=0", "--to-block=500")
 
-    check_expected(repair.wait(120) == 0, "the repair has stalled")
+    assert repair.wait(120) == 0
     indexer.wait_for_paused_head(chain)
-    check_expected(indexer.api.list_children(source="V2Pair") == expected, "the false child is still listed")
+    assert indexer.api.list_children(source="V2Pair") == expected

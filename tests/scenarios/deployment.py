@@ -8,15 +8,17 @@ import sqlite3
 from unittest import mock
 
 from chainfill.api import server
+from chainfill.cli.repair import _repair_range
 from chainfill.cli.run import run_embedded
 from chainfill.coordinator import service
 from chainfill.coordinator.election_thread import ElectionThread
 from chainfill.coordinator.maintenance.verification import planner
-from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.connect import create_metadata_store, open_metadata_store
 from chainfill.model.config import load_config
 from chainfill.query import warm_up as query_warm_up
 from chainfill.runtime.files import clear_directory, create_directory
 from chainfill.supervisor import supervisor
+from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.supervisor.topology import Role
 from chainfill.worker import warm_up as worker_warm_up
 from chainfill.worker.service import run_worker
@@ -100,3 +102,10 @@ async def run_deployment(config_path, data_directory, port, worker_count=1):
     options, plan_deployment = run_supervisor.call_args.args
     options = dataclasses.replace(options, show_progress=lambda *_: asyncio.sleep(0))
     await supervisor._run_deployment(options, plan_deployment)
+
+
+async def run_repair(data_directory, last_block):
+    """`chainfill repair` from block 0. Raises `ChainfillError` where the command exits with 1."""
+    location = read_store_locations(data_directory).metadata
+    async with await open_metadata_store(location, must_exist=True) as store:
+        await _repair_range(store, "test", 0, last_block)

@@ -12,9 +12,10 @@ import msgspec
 from aiohttp.test_utils import RawTestServer
 from eth_hash.auto import keccak
 
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.ports import PortRange
 from tests.scenarios.chain import CREATION_EVENT, EVENT, FACTORY, OWN, SECOND, TOPIC, ChainData
-from tests.scenarios.deployment import run_deployment
+from tests.scenarios.deployment import run_deployment, run_repair
 from tests.scenarios.faults import Stage
 from tests.scenarios.portal import Portal
 from tests.scenarios.provider import Provider, Timeline
@@ -165,7 +166,8 @@ class ScenarioRun:
     """With `min_hold_seconds`, every outcome must last that long."""
 
     def __init__(self, scenario, variant, directory, seed=1, min_hold_seconds=0):
-        self._scenario, self._directory, self._min_hold_seconds = scenario, directory, min_hold_seconds
+        self._scenario, self._directory = scenario, directory
+        self._min_hold_seconds = max(min_hold_seconds, scenario.min_hold_seconds)
         self._expected = scenario.get_expected(variant)
         chain = scenario.chain
         self._live_block = chain.last_block - scenario.new_block_count
@@ -272,6 +274,25 @@ class ScenarioRun:
         if scenario.new_block_count:
             await self._wait_for_head()
             await self._mine_blocks()
+        if scenario.repair_delay is not None:
+            return await self._run_repair()
+        return await self._wait_for_outcome()
+
+    async def _run_repair(self):
+        """The events must be right as soon as the command has succeeded."""
+        while time.monotonic() - self._timeline.start_time < self._scenario.repair_delay:
+            await self._poll_outcome()
+        repair = asyncio.create_task(run_repair(self._directory / "data", self._timeline.head_block))
+        deadline = time.monotonic() + self._scenario.timeout_seconds
+        while not repair.done():
+            await self._poll_outcome()
+            assert time.monotonic() < deadline, f"the repair has not ended: {self._observer.status}"
+        if (outcome := await self._poll_outcome()) == Outcome.WRONG:
+            return outcome
+        try:
+            repair.result()
+        except ChainfillError:
+            return Outcome.REPAIR_FAILED
         return await self._wait_for_outcome()
 
     async def run(self):

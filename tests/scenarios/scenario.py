@@ -31,6 +31,8 @@ class Outcome(enum.StrEnum):
     RUNAWAY = "runaway"
     """The calls have exceeded the row's bound."""
     CRASHED = "crashed"
+    REPAIR_FAILED = "repair-failed"
+    """No read is wrong now, and the operator's repair has ended with an error."""
 
 
 EXACT = frozenset({Outcome.EXACT})
@@ -81,6 +83,10 @@ class Scenario:
     """The last blocks of the chain, which arrive while the indexer follows the head."""
     restart_delays: tuple[float, ...] = ()
     """After that catch-up has begun, or else the backfill, the indexer is restarted after each of these."""
+    repair_delay: float | None = None
+    """An operator repairs the whole chain this long after the start of the last stage."""
+    min_hold_seconds: float = 0
+    """An outcome must last this long, since a fault begins after the watermark has reached the head."""
     max_lag_blocks: int | None = None
     """A watermark that trails those by more counts as a stall."""
     is_every_query_wrong: bool = False

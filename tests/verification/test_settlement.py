@@ -2,10 +2,12 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
 from chainfill.rpc.headers import BlockHeader, compute_checksums
+from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.verification.settlement import Reading, Undecided, settle_block
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven
 from tests.model.logs.builders import Log, build_batch
@@ -35,7 +37,15 @@ CASES = {
     ),
     "one_endpoint_removes_no_listed_log": ([A, B], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A, B]),
     "root_refuses_a_listed_log": ([A], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A]),
-    "one_endpoint_removes_no_unlisted_log": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, FALSE]),
+    "one_endpoint_removes_no_system_log": ([A, SYSTEM], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, SYSTEM]),
+    "root_removes_a_log_far_beyond_the_block": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A]),
+    "root_keeps_that_log_while_it_is_shown": (
+        [A, FALSE],
+        [(0, QUERY, [A, FALSE]), (0, PROVEN, [A])],
+        [A, FALSE],
+    ),
+    "root_keeps_that_log_without_a_query": ([A, FALSE], [(0, PROVEN, [A])], [A, FALSE]),
+    "unconfirmed_receipts_keep_that_log": ([A, FALSE], [(0, QUERY, [A]), (0, CONSISTENT, [A])], [A, FALSE]),
     "root_allows_a_system_log": (
         [A],
         [(0, QUERY, [A]), (0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])],
@@ -100,3 +110,28 @@ def test_chain_with_system_logs_keeps_them_but_no_log_far_beyond_the_block():
     shown, proven = build_batch([A, SYSTEM, false]), build_batch([A])
     readings = [Reading(0, shown), Reading(1, proven), Reading(1, proven, PROVEN)]
     assert settle_block(shown, readings, HEADER, True).logs == build_batch([A, SYSTEM])
+
+
+@pytest.mark.parametrize(
+    ("verdict", "is_in_bloom", "is_shown", "has_logs_outside_root", "is_removed"),
+    [
+        (PROVEN, True, True, False, True),
+        (PROVEN, False, False, True, False),
+        (Consistent(True), False, False, False, True),
+        (Consistent(True), True, False, False, False),
+        (Consistent(True), False, True, False, False),
+        (Consistent(False), False, False, False, False),
+    ],
+)
+def test_receipt_removes_a_log_only_with_the_root_or_the_bloom(
+    verdict, is_in_bloom, is_shown, has_logs_outside_root, is_removed
+):
+    served = build_batch([A])
+    stored = build_batch([A, B if is_in_bloom else replace(B, address=b"f" * 20)])
+    header = msgspec.structs.replace(HEADER, logs_bloom=compute_logs_bloom(served).to_bytes(256))
+    readings = [
+        Reading(0, stored if is_shown else served),
+        Reading(0, served, verdict, A.transaction_hash + B.transaction_hash),
+    ]
+    settled = settle_block(stored, readings, header, has_logs_outside_root)
+    assert settled.logs == (served if is_removed else stored)

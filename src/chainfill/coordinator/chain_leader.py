@@ -21,6 +21,7 @@ from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.numbering.checker import NumberingChecker
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
+from chainfill.coordinator.maintenance.repair.finding_review import FindingReview
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
@@ -194,6 +195,15 @@ class ChainLeader:
             self._head.record_verifier.find_mismatch,
             self.scheduler.has_work,
         )
+        self._finding_review = FindingReview(
+            self.state,
+            self.committer,
+            self.scheduler.repairs,
+            self.verification.planner,
+            self._client,
+            permits,
+            blobs,
+        )
         self._numbering = NumberingChecker(replica, blobs, self._client)
         self._merge_planner = MergePlanner(self.state, self._is_busy, time.monotonic())
         self._backfill_time = self._merge_time = time.monotonic()
@@ -220,6 +230,7 @@ class ChainLeader:
             group.create_task(self._numbering.run())
             group.create_task(check_deployments(self._store, self._client))
             group.create_task(self.verification.run())
+            group.create_task(self._finding_review.run())
             group.create_task(self.portal.run())
             group.create_task(
                 maintain_copies(self.key, self.state.objects, self.committer, self._objects, self.has_backlog)

@@ -6,6 +6,8 @@
    endpoint that shows it lack it, and so does every route of another endpoint.
 3. Of two versions of one transaction's logs, one wins only if every endpoint that answers has served it.
    Otherwise the block is undecided.
+4. A log that nothing shows any more may have been pruned. It is false if complete receipts refute it: the
+   block has no such transaction, or the root or the bloom excludes it from the receipt of its transaction.
 """
 
 from collections.abc import Iterable, Sequence
@@ -20,6 +22,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_comparison import match_any_hash, merge_responses
+from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.rpc.validation import sort_logs
 from chainfill.verification.comparison import have_same_logs
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
@@ -35,6 +38,8 @@ class Reading(NamedTuple):
     logs: LogBatch
     verdict: Verdict | None = None
     """Of the receipts that had them. None for `eth_getLogs`."""
+    transaction_hashes: bytes = b""
+    """Of those receipts, concatenated."""
 
 
 class Settled(NamedTuple):
@@ -55,14 +60,15 @@ def settle_block(
 ) -> Settled | Undecided:
     """`stored` and all `readings` must be sorted, and of the same block hash."""
     queried = [reading for reading in readings if reading.verdict is None]
+    kept, readings = drop_refuted_logs(stored, readings, header, has_logs_outside_root)
     proven = next((reading.logs for reading in readings if isinstance(reading.verdict, Proven)), None)
     endpoint_count = len({reading.endpoint_index for reading in readings})
     try:
-        receipt_logs = _find_agreed_receipt_logs(stored, readings) if proven is None else proven
+        receipt_logs = _find_agreed_receipt_logs(kept, readings) if proven is None else proven
         if receipt_logs is None or header is None:
-            logs = _settle_without_root(stored, readings)
+            logs = _settle_without_root(kept, readings)
         else:
-            logs = _add_logs_outside_root(receipt_logs, stored, queried, header, has_logs_outside_root)
+            logs = _add_logs_outside_root(receipt_logs, kept, readings, header, has_logs_outside_root)
     except InvalidResponseError as error:
         return Undecided(str(error), endpoint_count)
     if logs is None:
@@ -80,6 +86,66 @@ def settle_block(
 def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     """Return the rows of `logs` that `other` lacks, even under another transaction hash."""
     return logs.take(match_any_hash(logs, other) < 0)
+
+
+def drop_refuted_logs(
+    stored: LogBatch, readings: Sequence[Reading], header: BlockHeader | None, has_logs_outside_root: bool
+) -> tuple[LogBatch, list[Reading]]:
+    """Return `stored` and `readings` without the logs that the receipts among `readings` refute."""
+    receipts = [item for item in readings if has_exact_receipts(item)]
+    if header is None or not receipts or all(item.verdict is not None for item in readings):
+        return stored, list(readings)
+    current = [item.logs for item in readings if isinstance(item.verdict, Proven | Consistent | None)]
+
+    def drop_logs(logs: LogBatch) -> LogBatch:
+        is_shown = np.any([match_any_hash(logs, other) >= 0 for other in current], axis=0)
+        masks = [_find_refuted_logs(logs, is_shown, item, header, has_logs_outside_root) for item in receipts]
+        return logs.take(~np.any(masks, axis=0)) if np.any(masks) else logs
+
+    return drop_logs(stored), [
+        item if has_exact_receipts(item) else item._replace(logs=drop_logs(item.logs)) for item in readings
+    ]
+
+
+def has_exact_receipts(reading: Reading) -> bool:
+    """Tell whether the header's root or bloom confirms them, which it does not for pruned ones."""
+    verdict = reading.verdict
+    return isinstance(verdict, Proven) or (isinstance(verdict, Consistent) and verdict.is_bloom_confirmed)
+
+
+def _find_refuted_logs(
+    logs: LogBatch,
+    is_shown: NDArray[np.bool_],
+    receipts: Reading,
+    header: BlockHeader,
+    has_logs_outside_root: bool,
+) -> NDArray[np.bool_]:
+    """Only the root overrules a reading that still has the log, for which `is_shown` is set."""
+    is_lacked = match_any_hash(logs, receipts.logs) < 0
+    if not is_lacked.any():
+        return is_lacked
+    hashes = np.frombuffer(receipts.transaction_hashes, "V32")
+    has_receipt = np.isin(logs.transaction_hash.view("V32").ravel(), hashes)
+    # Neither the root nor the bloom commits to the receipt of a system transaction.
+    is_excluded = has_receipt & (not has_logs_outside_root)
+    if not isinstance(receipts.verdict, Proven):
+        bloom = int.from_bytes(header.logs_bloom or b"")
+        unset_bits = (compute_logs_bloom(logs.take(np.array([row]))) & ~bloom for row in range(len(logs)))
+        is_excluded &= (
+            np.array(list(map(bool, unset_bits))) & _find_listed_transactions(logs, header) & ~is_shown
+        )
+    may_exist = has_receipt | _find_listed_transactions(logs, header) | _find_possible_indexes(logs, header)
+    is_absent = ~(may_exist | is_shown) & (header.transaction_count is not None)
+    return is_lacked & (is_excluded | is_absent)
+
+
+def _find_listed_transactions(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
+    listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
+    return np.isin(compute_checksums(logs.transaction_hash.view(np.int64)), listed)
+
+
+def _find_possible_indexes(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
+    return logs.transaction_index < (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
 
 
 def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:
@@ -104,7 +170,7 @@ def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> 
 def _add_logs_outside_root(
     proven: LogBatch,
     stored: LogBatch,
-    queried: Sequence[Reading],
+    readings: Sequence[Reading],
     header: BlockHeader,
     has_logs_outside_root: bool,
 ) -> LogBatch:
@@ -115,13 +181,12 @@ def _add_logs_outside_root(
         outside = (logs.take(~_find_shared_transactions(logs, proven)) for logs in extras)
         return reduce(merge_responses, outside, LogBatch.empty())
 
+    queried = [reading for reading in readings if reading.verdict is None]
     versions = [stored, *(reading.logs for reading in queried)]
     outside = unite_outside_logs(versions)
     if outside:
-        listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
-        is_listed = np.isin(compute_checksums(outside.transaction_hash.view(np.int64)), listed)
-        is_listed &= not has_logs_outside_root
-        fits_block = outside.transaction_index < (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
+        is_listed = _find_listed_transactions(outside, header) & (not has_logs_outside_root)
+        fits_block = _find_possible_indexes(outside, header)
         # Some nodes list a system transaction, so the only endpoint's receipts remove no stored log.
         is_kept = ~is_listed | (match_any_hash(outside, stored) >= 0)
         endpoints = {reading.endpoint_index for reading in queried}

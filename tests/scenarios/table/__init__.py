@@ -5,6 +5,7 @@ from tests.scenarios.table import (
     caps,
     catch_up,
     combined,
+    false_logs,
     head,
     honest,
     late_evidence,
@@ -34,6 +35,7 @@ _MODULES = (
     combined,
     portal,
     argument_filters,
+    false_logs,
 )
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))

@@ -86,7 +86,10 @@ def _describe_missing_history(state: EndpointState) -> str:
     finding = state.history_finding
     assert finding is not None
     if finding.log is not None:
-        return f"{finding.reason}, and no other query has that log. Add another endpoint to rpc_urls"
+        return (
+            f"{finding.reason}, and no other query has that log. Add another endpoint to rpc_urls. If the log"
+            " is false, run `chainfill repair` for its block, which needs receipts or history_start_block"
+        )
     return (
         f"its log history starts at about block {finding.history_start}: {finding.reason}. Add an archive"
         " endpoint to rpc_urls, raise start_block, or set its history_start_block if it has all logs"

@@ -73,6 +73,8 @@ class RepairTracker:
         self.now = 0.0
         """The caller's monotonic time."""
         self.on_request: Callable[[], None] = lambda: None
+        self.on_command: Callable[[int, int], None] = lambda first_block, last_block: None
+        """Gets the blocks of an operator's request that starts, which include those of its records."""
         self.attempts: dict[str, RepairAttempt] = {}
         self.committing_ids: set[str] = set()
         """The attempts that have sent their rows. Adopted, one would resend them as its own second fetch."""
@@ -127,6 +129,11 @@ class RepairTracker:
         self._inherited_attempt_ids.pop(request, None)
         for key, attempt in self.attempts.items():
             self.attempts[key] = attempt._replace(requests=tuple(set(attempt.requests) - {request}))
+        if request.command_id:
+            self.on_command(
+                min([request.first_block, *(record.first_block for record in records)]),
+                max([request.last_block, *(record.last_block for record in records)]),
+            )
         return records
 
     def export_progress(self, request: RepairRequest) -> RepairProgress:
@@ -252,6 +259,15 @@ class RepairTracker:
 
     def is_pending(self, record: ManifestEntry) -> bool:
         return any(pending.overlaps(record) for pending in self._pending.values())
+
+    def has_pending_command(self, first_block: int, last_block: int) -> bool:
+        """Tell whether an operator's request has yet to fetch some of these blocks."""
+        return any(
+            blocks[0] <= last_block and first_block <= blocks[1]
+            for request, pending in self._pending.items()
+            if request.command_id
+            for _, blocks in self._iterate_ranges(pending, RecordKind)
+        )
 
     def get_stall_reason(self) -> str | None:
         records = self._state.records

@@ -98,7 +98,7 @@ class VerificationLease:
     wrong_blocks: set[int] = field(default_factory=set)
     """The task repairs them."""
     is_void: bool = False
-    """A report has lost a race, which is no failure of the endpoint."""
+    """A report has lost a race, or an operator's repair has begun, which is no failure of the endpoint."""
 
 
 class VerificationPlanner:
@@ -226,6 +226,7 @@ class VerificationPlanner:
         return (
             any(definition.version == task.definition_version for definition in state.definitions)
             and task.fetch_epoch == state.fetch_epoch
+            and not lease.is_void
             and not state.is_abandoned(task.branch_epoch, task.last_block)
         )
 
@@ -613,6 +614,7 @@ class VerificationPlanner:
                 if index not in indexes
             ),
             is_background=is_background,
+            is_repair_pending=self.wrong_blocks.is_repair_pending(gap.first_block, last_block),
             disputed_blocks={
                 key: count for key, count in disputed.items() if gap.first_block <= key <= last_block
             },

@@ -2,13 +2,14 @@
 
 import math
 from collections import Counter
+from collections.abc import Callable
 from itertools import islice
 from typing import NamedTuple
 
 from chainfill.metastore.assurance import WRONG_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.metastore.operations import InvalidateSources, Operation, Reorg
+from chainfill.metastore.operations import InvalidateSources, Operation, Reorg, Repair
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs.batch import PackedLogs
 from chainfill.protocol import VerificationReport
@@ -32,6 +33,8 @@ class WrongBlocks:
         self.retry_time = -math.inf
         self.disputed_blocks: dict[int, int] = {}
         """See `VerificationReport`."""
+        self.is_repair_pending: Callable[[int, int], bool] = lambda first_block, last_block: False
+        """Tells whether an operator's repair has yet to replace a record of these blocks."""
         self._state = state
         self._settled_logs: dict[_SettledKey, PackedLogs] = {}
         """The oldest first. They outlast the repair, so that a later fetch does not undo it."""
@@ -77,8 +80,25 @@ class WrongBlocks:
         self.retry_time = now + min(2.0 ** min(self._failure_count, 8) - 1, MAX_RETRY_SECONDS)
         self._failure_count, self._failure_reason = self._failure_count + 1, reason
 
+    def forget_blocks(self, first_block: int, last_block: int) -> None:
+        """Their marks stay, so that they are settled again, from new reads only."""
+        blocks = range(first_block, last_block + 1)
+        self._settled_logs = {
+            key: logs for key, logs in self._settled_logs.items() if key.block_number not in blocks
+        }
+        for number in [number for number in self._repair_counts if number in blocks]:
+            del self._repair_counts[number]
+        self.retry_time, self._failure_count = -math.inf, 0
+
+    def allow_next_repair(self) -> None:
+        """Allow one more repair after `MAX_REPAIR_COUNT`, since the fault may have ended."""
+        for number, count in self._repair_counts.items():
+            self._repair_counts[number] = min(count, MAX_REPAIR_COUNT - 1)
+
     def handle_commit(self, operation: Operation) -> None:
         """Settled logs lack those of children that are found later. Only a marked block is settled again."""
+        if isinstance(operation, Repair) and operation.may_remove_rows:
+            self.retry_time = -math.inf
         if isinstance(operation, Reorg):
             first_block = operation.ancestor.number + 1
             self.retry_time = -math.inf

@@ -185,7 +185,7 @@ class BlockCheck:
         return header.has_transactions if bloom is None else self._bloom_filter.may_match_bloom(bloom)
 
     def _compare_block(self, block: _CheckedBlock, stored: list[LogBatch]) -> list[Reading] | None:
-        """Return its reads if the block has to be settled. Only the root refutes a stored log."""
+        """Return its reads if the block has to be settled. Only the root or the bloom refutes a log."""
         verdict, stored_hashes = block.verdict, self._stored.hash_partitions(stored)
         reads = [block.receipt_logs, *([] if block.queried_logs is None else [block.queried_logs])]
         read_hashes = [
@@ -199,9 +199,13 @@ class BlockCheck:
             is_confirmed = not any(compare_hashes(stored_hashes, united))
         if isinstance(verdict, Mismatch):
             return []
+        has_bloom_evidence = verdict is _BLOOM_EXCLUDES or (
+            isinstance(verdict, Consistent) and verdict.is_bloom_confirmed
+        )
         if (
             any(item.extra_blocks for item in differences)
             or (isinstance(verdict, Proven) and any(differences[0]))
+            or (has_bloom_evidence and any(stored) and not is_confirmed)
             or any(has_other_timestamp(rows, block.header.timestamp) for rows in stored)
             or not {block.header.hash, *list_block_hashes(reads)}.issuperset(list_block_hashes(stored))
         ):

@@ -53,6 +53,9 @@ HEADER_CONFIRMATION_COUNT = 8
 OMISSION_CONFIRMATION_COUNT = 3
 TWO_ROOTS = Consistent(False, "the endpoints have different values of its receiptsRoot")
 ABSENT_ENDPOINT_REASON = "the endpoint that has another version of it does not answer"
+PENDING_REPAIR_REASON = (
+    "only some of its segments have a log, which no endpoint shows, and a repair is pending"
+)
 EARLIER_READ = Unavailable("only the logs of this read are known")
 
 
@@ -160,6 +163,12 @@ class BlockSettler:
         logs, wrong_block = settled.logs, None
         expected = self._stored.select_expected_rows(logs)
         is_changed = any(compare_hashes(*map(self._stored.hash_partitions, (partitions, expected))))
+        if (
+            is_changed
+            and self._task.is_repair_pending
+            and self._restores_unshown_log(partitions, logs, readings)
+        ):
+            return Undecided(PENDING_REPAIR_REASON, 1)
         events = [logs] if is_changed or has_fork_rows else self._stored.select_events(partitions)
         counted = _count_positions(routes, header)
         if renumbered := choose_numbering(logs, events, readings, counted, self.has_other_numbering):
@@ -199,6 +208,13 @@ class BlockSettler:
         return build_block_filters(
             matcher, build_source_filters(matcher, -1, 0, last_block, False), client.limits
         )
+
+    def _restores_unshown_log(
+        self, partitions: Sequence[LogBatch], logs: LogBatch, readings: Sequence[Reading]
+    ) -> bool:
+        """Tell whether a partition lacks one of `logs` that only another partition has."""
+        unshown = reduce(subtract_shown_logs, (item.logs for item in readings), logs)
+        return any(map(subtract_shown_logs, self._stored.select_expected_rows(unshown), partitions))
 
     def _has_wrong_timestamp(
         self, partitions: Sequence[LogBatch], header: BlockHeader | None, readings: Sequence[Reading]

@@ -1,0 +1,120 @@
+"""An endpoint serves a false log for a while. Evidence or an operator's repair removes it afterwards."""
+
+from dataclasses import replace
+
+from tests.scenarios.chain import CREATION_TOPIC, FACTORY, OWN, TOPIC, Chain, Log
+from tests.scenarios.faults import NO_RECEIPTS, After, During, EditLogs, Route, Stage, When, prune_silently
+from tests.scenarios.scenario import RECHECKED, WITH_ROOT, Endpoint, Outcome, Scenario
+
+FALSE_BLOCK = 205
+CHAIN = Chain(400, own=range(7, 400, 10), other=range(5, 400, 10), child=[153, 253, 303])
+"""The only transaction of `FALSE_BLOCK` has a log of an undeclared contract."""
+FAULT_SECONDS = 60
+FALSE_EVENT = Log(FALSE_BLOCK, 10**6, 900, 900, OWN, (TOPIC,), False)
+FALSE_CREATION = replace(FALSE_EVENT, address=FACTORY, topics=(CREATION_TOPIC,)).change(
+    data=f"0x{'01' + 'd0' * 19:0>64}"
+)
+FALSE_LOGS = {
+    "event_of_no_transaction": FALSE_EVENT,
+    "creation_of_no_transaction": FALSE_CREATION,
+    "event_of_a_listed_transaction": replace(FALSE_EVENT, index=1, transaction_index=0),
+    "creation_of_a_listed_transaction": replace(FALSE_CREATION, index=1, transaction_index=0),
+}
+"""Receipts refute these."""
+SYSTEM_LOGS = {
+    "system_event": replace(FALSE_EVENT, index=1, transaction_index=1),
+    "system_creation": replace(FALSE_CREATION, index=1, transaction_index=1),
+}
+"""Nothing tells these from true ones that the endpoint has lost."""
+
+
+def add_log(log, route=Route.LOGS):
+    def edit_logs(logs, call):
+        is_requested = (
+            log.block in call.blocks
+            and log.address in (call.addresses or [log.address])
+            and log.topics[0] in (call.topics or log.topics)
+        )
+        return sorted([*logs, log], key=lambda item: (item.block, item.index)) if is_requested else logs
+
+    return EditLogs(edit_logs, route)
+
+
+def start_at_block_check(*faults):
+    """The backfill and the recheck are right, so it is a verification that stores the false log."""
+    fault = After(lambda call: call.route == Route.HASH and call.block == FALSE_BLOCK, *faults)
+    return During(Stage.BACKFILL, fault, seconds=FAULT_SECONDS)
+
+
+def end_at_examination(log):
+    """Only the block's hash shows `log`, and no longer once admission examines its omission."""
+    reads = []
+
+    def is_active(call):
+        if call.route == Route.HASH and call.block == FALSE_BLOCK:
+            reads.append(call.addresses in ((), (log.address,)) and len(call.topics) < 2)
+        return call.stage == Stage.BACKFILL and not any(reads[2:])
+
+    return start_at_block_check(When(is_active, add_log(log, Route.HASH)))
+
+
+def build_row(name, faults, expected=RECHECKED, **options):
+    return Scenario(name, expected, faults, CHAIN, is_every_query_wrong=True, **options)
+
+
+REPAIR = {"repair_delay": FAULT_SECONDS + 5}
+RESTART = {"restart_block": 390}
+
+ROWS = [
+    *(
+        build_row(f"{name}_is_refuted", [During(Stage.BACKFILL, add_log(log))], **RESTART)
+        for name, log in FALSE_LOGS.items()
+    ),
+    build_row(
+        "root_refutes_a_log_that_is_still_served",
+        [add_log(FALSE_LOGS["event_of_a_listed_transaction"])],
+        variants=WITH_ROOT,
+    ),
+    *(
+        row
+        for name, log in (FALSE_LOGS | SYSTEM_LOGS).items()
+        for row in (
+            build_row(f"{name}_is_repaired", [start_at_block_check(add_log(log))], **REPAIR),
+            build_row(
+                f"{name}_is_repaired_after_a_restart",
+                [start_at_block_check(add_log(log))],
+                restart_delays=(FAULT_SECONDS,),
+                **REPAIR,
+            ),
+            build_row(
+                f"{name}_is_repaired_beside_an_honest_endpoint",
+                [start_at_block_check(add_log(log))],
+                other_endpoints=[Endpoint()],
+                **REPAIR,
+            ),
+        )
+    ),
+    *(
+        build_row(f"finding_about_{name}_ends", [end_at_examination(log)], min_hold_seconds=20, **options)
+        for name, log, options in (
+            ("a_refuted_event", FALSE_EVENT, {}),
+            ("a_refuted_creation", FALSE_CREATION, {}),
+            ("a_refuted_creation_of_an_earlier_leader", FALSE_CREATION, {"restart_delays": (14,)}),
+            ("a_repaired_event", SYSTEM_LOGS["system_event"], REPAIR),
+            ("a_repaired_creation", SYSTEM_LOGS["system_creation"], REPAIR),
+        )
+    ),
+    build_row(
+        "creation_is_repaired_without_receipts",
+        [start_at_block_check(add_log(FALSE_CREATION)), NO_RECEIPTS],
+        endpoint_options={"history_start_block": 0},
+        **REPAIR,
+    ),
+    build_row(
+        "repair_keeps_the_events_of_pruned_blocks",
+        [During(Stage.RESTART, prune_silently(250))],
+        frozenset({Outcome.REPAIR_FAILED}),
+        repair_delay=5,
+        **RESTART,
+    ),
+]
