@@ -1,5 +1,6 @@
 """The comparison of two reads by transaction hash and content."""
 
+import itertools
 import random
 import subprocess
 import sys
@@ -7,7 +8,6 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from chainfill.verification.comparison import BlockTimestamps, find_differing_blocks, hash_logs
@@ -91,7 +91,10 @@ def test_block_hash_seed_and_positions_count_on_request():
     logs = build_batch([replace(LOG, block_hash=item) for item in list_byte_flips(LOG.block_hash)])
     values = {value for seed in (0, 1) for value in hash_logs(logs, seed, True).value.tolist()}
     assert len(values) == 2 * len(logs)
-    assert hash_logs(logs, includes_position=True, rows=np.array([3])).position.tolist() == [1 << 32 | 2]
+    indexes = [0, 0xFFFFFFFF, *(1 << bit for bit in range(32))]
+    logs = build_batch([Log(0, *pair) for pair in itertools.product(indexes, indexes)])
+    assert len(set(hash_logs(logs, includes_position=True).position.tolist())) == len(logs)
+    assert not hash_logs(logs).position.any()
 
 
 def test_hashes_cannot_be_predicted_outside_the_process():

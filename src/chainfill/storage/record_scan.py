@@ -16,8 +16,7 @@ from chainfill.storage.record_content import DECODER_PADDING, drop_void_rows, re
 
 SPAN_BYTES = 3 << 20
 """Of the row groups of one read. A segment that is no larger is read whole."""
-BATCH_ROWS = 4096
-"""The columns of a batch stay in the CPU's cache while its consumer reads them."""
+BATCH_ROWS = 8192
 
 
 class _Span(NamedTuple):

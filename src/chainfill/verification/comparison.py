@@ -17,7 +17,7 @@ from chainfill.model.logs.gather import get_column_address, get_row_count
 from chainfill.runtime.jit import kernel
 from chainfill.runtime.memory import get_address, load64
 
-_POSITION_MULTIPLIER = 0x5851F42D4C957F2D
+_POSITION_MULTIPLIER = np.int64(0x5851F42D4C957F2D)
 
 
 class LogHashes(NamedTuple):
@@ -25,24 +25,28 @@ class LogHashes(NamedTuple):
 
     block_number: NDArray[np.int64]
     value: NDArray[np.int64]
-    position: NDArray[np.int64]
+    position: NDArray[np.int64 | np.uint32]
     """`transactionIndex` and `logIndex` in one number, or 0 if they are not to be compared."""
 
     @staticmethod
-    def merge(parts: Sequence["LogHashes"]) -> "LogHashes":
-        """Return the rows of all `parts`, in block order."""
+    def concatenate(parts: Sequence["LogHashes"]) -> "LogHashes":
         if not (parts := [item for item in parts if len(item.value)]):
             return LogHashes(*np.empty((3, 0), np.int64))
-        merged = parts[0] if len(parts) == 1 else LogHashes(*map(np.concatenate, zip(*parts, strict=True)))
-        blocks = merged.block_number
-        return merged.take(blocks.argsort(kind="stable")) if (blocks[1:] < blocks[:-1]).any() else merged
-
-    def take(self, rows: NDArray[np.bool_] | NDArray[np.int64] | slice) -> "LogHashes":
-        return LogHashes(*(column[rows] for column in self))
+        return parts[0] if len(parts) == 1 else LogHashes(*map(np.concatenate, zip(*parts, strict=True)))
 
     def slice_blocks(self, first_block: int, last_block: int) -> "LogHashes":
         """The rows must be in block order."""
-        return self.take(slice(*self.block_number.searchsorted((first_block, last_block + 1))))
+        rows = slice(*self.block_number.searchsorted((first_block, last_block + 1)))
+        return LogHashes(self.block_number[rows], self.value[rows], self.position[rows])
+
+
+class PartitionedHashes(NamedTuple):
+    parts: Sequence[LogHashes]
+    """Each is in block order."""
+
+    def slice_blocks(self, first_block: int, last_block: int) -> LogHashes:
+        """Return the rows of one part after another."""
+        return LogHashes.concatenate([item.slice_blocks(first_block, last_block) for item in self.parts])
 
 
 class BlockTimestamps:

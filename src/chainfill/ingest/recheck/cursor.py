@@ -28,7 +28,12 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
-from chainfill.verification.comparison import LogHashes, compare_hashes, find_renumbered_blocks
+from chainfill.verification.comparison import (
+    LogHashes,
+    PartitionedHashes,
+    compare_hashes,
+    find_renumbered_blocks,
+)
 
 WIDTH_GROWTH = 1.5
 BLOCK_ATTEMPTS = 3
@@ -50,7 +55,11 @@ class Judgement(NamedTuple):
 
 class RecheckCursor:
     def __init__(
-        self, stored: LogHashes, log_blocks: NDArray[np.int64], blocks: BlockRange, excess: ExcessModel
+        self,
+        stored: LogHashes | PartitionedHashes,
+        log_blocks: NDArray[np.int64],
+        blocks: BlockRange,
+        excess: ExcessModel,
     ) -> None:
         """`log_blocks` has the sorted block of each stored log, once even if `stored` has it twice."""
         self.log_blocks = log_blocks

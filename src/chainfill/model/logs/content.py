@@ -36,6 +36,7 @@ from chainfill.runtime.memory import (
 )
 
 _ADDRESS_SIZE, _TOPICS_SIZE = STRIDES[ADDRESS], STRIDES[TOPICS]
+_LOW_INDEX_BITS = 18
 _DATA_CHUNK_SIZE = 1024
 # Offsets in the key.
 _BLOCK_KEY, _TRANSACTION_KEY, _SCALAR_KEY, _CHAIN_KEY, _TOPICS_KEY, _DATA_KEY = 0, 32, 64, 112, 128, 256
@@ -44,10 +45,15 @@ _KEY = secrets.token_bytes(_DATA_KEY + _DATA_CHUNK_SIZE)
 
 def hash_rows(
     logs: LogBatch, rows: NDArray[np.int64], seed: int, includes_block_hash: bool, includes_position: bool
-) -> NDArray[np.int64]:
-    """Return three arrays for the `rows`, which are not checked: block numbers, hashes and positions."""
-    output = np.empty((3, len(rows)), np.int64)
-    _hash_rows(logs.descriptor, rows, _KEY, seed, WORD_SIZE * includes_block_hash, -includes_position, output)
+) -> list[NDArray[np.int64]]:
+    """Return the block numbers, the hashes and the positions of `rows`, whose bounds are not checked.
+
+    A position is a bijection of both indexes, which has 32 bits unless one of them is unusually high.
+    """
+    output = [np.empty(len(rows), np.int64) for _ in range(3)]
+    _hash_rows(
+        logs.descriptor, rows, _KEY, seed, WORD_SIZE * includes_block_hash, -includes_position, *output
+    )
     return output
 
 
@@ -125,16 +131,21 @@ def _hash_rows(
     seed: int,
     block_hash_size: int,
     position_mask: int,
-    output: NDArray[np.int64],
+    blocks: NDArray[np.int64],
+    hashes: NDArray[np.int64],
+    positions: NDArray[np.int64],
 ) -> None:
     logs = get_address(descriptor)
     for index in range(len(rows)):
         row = rows[index]
-        position = load32(get_column_address(logs, TRANSACTION_INDEX) + 4 * row) << 32
-        position |= load32(get_column_address(logs, LOG_INDEX) + 4 * row)
-        output[0, index] = load64(get_column_address(logs, BLOCK_NUMBER) + 8 * row)
-        output[1, index] = _hash_row(logs, row, get_address(key), seed, block_hash_size, WORD_SIZE)
-        output[2, index] = position & position_mask
+        blocks[index] = load64(get_column_address(logs, BLOCK_NUMBER) + 8 * row)
+        hashes[index] = _hash_row(logs, row, get_address(key), seed, block_hash_size, WORD_SIZE)
+        log_index = load32(get_column_address(logs, LOG_INDEX) + 4 * row)
+        position = load32(get_column_address(logs, TRANSACTION_INDEX) + 4 * row) << _LOW_INDEX_BITS
+        position |= (
+            log_index & (1 << _LOW_INDEX_BITS) - 1 | log_index >> _LOW_INDEX_BITS << 32 + _LOW_INDEX_BITS
+        )
+        positions[index] = position & position_mask
 
 
 @inline_subroutine

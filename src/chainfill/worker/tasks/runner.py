@@ -7,7 +7,7 @@ child sets are not complete yet reads through a spool, so the fetch never waits 
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import msgspec
@@ -36,6 +36,7 @@ from chainfill.storage.record_content import align_rows, read_record_children, r
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.discovery_check import DiscoveryCheck
+from chainfill.worker.tasks.recheck_budget import RecheckBudget
 from chainfill.worker.tasks.removal_check import find_removal_objection
 from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
 from chainfill.worker.tasks.spool import Spool, SpoolSpace
@@ -53,6 +54,7 @@ class WorkerResources:
     sinks: SinkPool
     spool_space: SpoolSpace
     merge_budget: MergeBudget
+    recheck_budget: RecheckBudget = field(default_factory=RecheckBudget)
 
 
 class TaskRunner:

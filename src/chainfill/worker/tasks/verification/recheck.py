@@ -42,7 +42,7 @@ from chainfill.worker.tasks.verification.range_reader import (
     count_batch_queries,
 )
 from chainfill.worker.tasks.verification.settler import EARLIER_READ
-from chainfill.worker.tasks.verification.stored_hashes import load_stored_hashes
+from chainfill.worker.tasks.verification.stored_hashes import list_distinct_blocks, load_stored_hashes
 from chainfill.worker.tasks.verification.stored_rows import StoredRows
 
 BACKGROUND_REQUEST_COUNT = 3
@@ -324,7 +324,7 @@ class Recheck:
             numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
             judgement = judgement._replace(extra_blocks=sorted(numbers))
             self._findings.record_numbering(
-                int(np.count_nonzero(np.diff(fetched.block_number, prepend=-1))),
+                len(list_distinct_blocks([fetched.block_number])),
                 [item for item in cursor.list_renumbered_blocks(query, fetched) if item not in numbers],
             )
         return (

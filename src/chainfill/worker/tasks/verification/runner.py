@@ -100,7 +100,9 @@ class VerificationRunner:
             pruned_sources = PrunedSourceCheck(task, blobs, self._matcher, findings, client)
             await BlockCheck(task, stored, findings, client, pruned_sources).run()
         else:
-            await Recheck(task, stored, findings, RangeReader(self._open_exchange, client)).run()
+            with self._resources.recheck_budget.reserve_rows(task) as part:
+                stored = StoredRows(blobs, self._matcher, part.records, task.event_mask, task.child_mask)
+                await Recheck(part, stored, findings, RangeReader(self._open_exchange, client)).run()
 
     async def _settle_marked_blocks(self) -> None:
         shown = {

@@ -117,12 +117,12 @@ class StoredRows:
         return hash_logs(logs, index, includes_block_hash, is_events, rows)
 
     def hash_partitions(self, batches: Sequence[LogBatch]) -> LogHashes:
-        return LogHashes.merge([self.hash_rows(*item) for item in enumerate(batches)])
+        return LogHashes.concatenate([self.hash_rows(*item) for item in enumerate(batches)])
 
     def hash_expected_rows(self, logs: LogBatch, includes_block_hash: bool = False) -> LogHashes:
         """Hash the rows of `select_expected_rows` without copying them."""
         matches = (item.match_rows(self.matcher, logs).astype(bool).nonzero()[0] for item in self.partitions)
-        return LogHashes.merge(
+        return LogHashes.concatenate(
             [self.hash_rows(index, logs, includes_block_hash, rows) for index, rows in enumerate(matches)]
         )
 
