@@ -28,7 +28,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.resources import ResourceMonitor
-from chainfill.testbed.simulator import Simulator, enable_timestamp_rules
+from chainfill.testbed.simulator import Simulator, add_chain_setting, enable_timestamp_rules
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import verify_blocks
 from chainfill.testbed.waiting import WaitTimeoutError
@@ -61,6 +61,7 @@ def parse_options(arguments=None):
     add("--endpoint", action="append", default=[], metavar="PROFILES", help="simulator endpoint")
     add("--tls", action="store_true", help="the provider sends gzip in chunks over TLS, as hosted ones do")
     add("--timestamp-rules", action="store_true", help="set timestamp_rules = true in the config")
+    add("--assurance", choices=["fetched", "rechecked", "proven"], help="set required_assurance")
     add("--floor-seconds", type=float, help="set the rate limit at which the floor takes this long")
     add("--faults", action="store_true", help="kill one node at 40%% of the events, and reorganize at 70%%")
     add("--kill-node", default="node0", help="the node that --faults kills")
@@ -205,6 +206,14 @@ def configure_tls(directory):
     return arguments, {"SSL_CERT_FILE": str(directory / "authority.pem")}
 
 
+def configure_chains(config_path, options):
+    if options.timestamp_rules:
+        enable_timestamp_rules(config_path)
+    if options.assurance:
+        add_chain_setting(config_path, "required_assurance", options.assurance)
+    return config_path
+
+
 def run_benchmark(options, directory):
     arguments, environment = configure_tls(directory) if options.tls else ([], {})
     arguments += [f"--set={setting}" for setting in options.set]
@@ -220,9 +229,7 @@ def run_benchmark(options, directory):
             arguments=arguments,
         ) as simulator,
         Indexer(
-            enable_timestamp_rules(simulator.config_path)
-            if options.timestamp_rules
-            else simulator.config_path,
+            configure_chains(simulator.config_path, options),
             directory,
             options.mode,
             options.workers,

@@ -119,6 +119,8 @@ def measure_row(row, seed, executable, options):
     arguments += [f"--timeout={options.timeout}", *(f"--set={setting}" for setting in options.set)]
     if executable is not None:
         arguments.append(f"--executable={executable}")
+    if options.assurance:
+        arguments.append(f"--assurance={options.assurance}")
     run = {"row": row, "seed": seed, "executable": str(executable or "")}
     with tempfile.TemporaryDirectory(prefix="chainfill-floor-") as directory:
         try:
@@ -168,6 +170,7 @@ def parse_options():
     add("--seed", type=int, default=secrets.randbelow(2**30), help="of the first run; default: a fresh one")
     add("--jobs", type=int, default=1, help="parallel runs")
     add("--floor-seconds", type=float, default=120)
+    add("--assurance", choices=["fetched", "rechecked", "proven"], help="set required_assurance")
     add("--timeout", type=float, default=900, help="seconds for each run")
     add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting for every row")
     add(

@@ -6,6 +6,7 @@ See docs/comparison.md.
 
     python benchmarks/peers                     # all four
     python benchmarks/peers chainfill           # installs nothing
+    python benchmarks/peers fetched cryo        # chainfill with one read, as the peers have
     python benchmarks/peers cryo envio=0.1      # Envio on a tenth of the chain
 """
 
@@ -132,7 +133,7 @@ def compare_indexers(options):
     print(
         f"seed {options.seed}, {len(cores)} indexer cores, {len(simulator_cores)} simulator cores", flush=True
     )
-    if "chainfill" in dict(options.entries):
+    if {"chainfill", "fetched"} & dict(options.entries).keys():
         # Untimed, like the peers' installation: the first start on a machine compiles the kernels.
         run_indexer("chainfill", Workload("smooth", options.seed, WARMUP_FRACTION), cores, options.timeout)
     print_row(COLUMN_WIDTHS)

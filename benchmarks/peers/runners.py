@@ -8,6 +8,7 @@ import urllib.error
 import urllib.request
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -22,7 +23,7 @@ from workload import SHAPES, Workload, compute_checksum
 from chainfill.simulator.catalog import EVENTS
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.processes import BackgroundProcess, ProcessExitedError
-from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.simulator import Simulator, add_chain_setting
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import verify_blocks
 from chainfill.testbed.waiting import wait_until
@@ -75,8 +76,10 @@ def measure_directory_bytes(directory):
     return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
 
 
-def run_chainfill(run):
+def run_chainfill(run, assurance=None):
     chain = run.simulator.chain
+    if assurance:
+        add_chain_setting(run.simulator.config_path, "required_assurance", assurance)
     with Indexer(run.simulator.config_path, run.directory, "run", cores=run.cores) as indexer:
         timeline = ChainTimeline(indexer.get_clients(), chain)
         start_time = run.start_clock()
@@ -234,4 +237,10 @@ def compute_cryo_checksums(run, output_directory):
     return checksums
 
 
-RUNNERS = {"chainfill": run_chainfill, "cryo": run_cryo, "envio": run_envio, "ponder": run_ponder}
+RUNNERS = {
+    "chainfill": run_chainfill,
+    "fetched": partial(run_chainfill, assurance="fetched"),
+    "cryo": run_cryo,
+    "envio": run_envio,
+    "ponder": run_ponder,
+}

@@ -52,12 +52,15 @@ def list_simulated_chains(url: str) -> list[SimulatorClient]:
     return [SimulatorClient(url, chain) for chain in request_json(f"{url}/control")["chains"]]
 
 
-def enable_timestamp_rules(config_path: Path) -> Path:
-    """Set `timestamp_rules = true` for each chain of the file, and return `config_path`."""
-    config_path.write_text(
-        config_path.read_text().replace("chain_id =", "timestamp_rules = true\nchain_id =")
-    )
+def add_chain_setting(config_path: Path, key: str, value: str | bool) -> Path:
+    """Add `key` to each chain of a simulator's config file, and return `config_path`."""
+    line = f"{key} = {json.dumps(value)}"
+    config_path.write_text(config_path.read_text().replace("chain_id =", f"{line}\nchain_id ="))
     return config_path
+
+
+def enable_timestamp_rules(config_path: Path) -> Path:
+    return add_chain_setting(config_path, "timestamp_rules", True)
 
 
 class Simulator:
