@@ -400,6 +400,10 @@ class Dispatcher:
         # After a stall of its own, the leader has yet to read what the workers sent.
         if now - self._heartbeat_time < 3 * HEARTBEAT_INTERVAL_SECONDS:
             self._check_sessions(now)
+            for served in self._chains.values():
+                for session in served.workers.expire_offers(now):
+                    logger.warning("Worker %s does not join chain %s", session.name, served.chain.name)
+                    served.release_tasks(session)
         self._heartbeat_time = now
         blocks = {}
         awaited_sessions: set[WorkerSession] = set()
@@ -423,9 +427,6 @@ class Dispatcher:
     def _maintain_members(self, served: _ServedChain, now: float) -> None:
         workers = served.workers
         self._move_unreachable_tasks(served)
-        for session in workers.expire_offers(now):
-            logger.warning("Worker %s does not join chain %s", session.name, served.chain.name)
-            served.release_tasks(session)
         for session in workers.list_unused_members(now, served.has_work):
             self._remove_member(session, served)
             session.channel.send(ReleaseChain(served.chain.key))
