@@ -9,6 +9,7 @@ from typer.testing import CliRunner
 from chainfill.cli import run
 from chainfill.cli.main import app
 from chainfill.runtime.errors import ChainfillError
+from chainfill.supervisor import plans
 from chainfill.supervisor.credentials import read_secret
 from chainfill.supervisor.topology import Peer, Role, parse_peers
 
@@ -92,3 +93,13 @@ def test_help_imports_no_heavy_package():
     modules = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stdout.split()
     assert "chainfill.cli.run" in modules
     assert {"numpy", "numba", "pyarrow", "aiohttp", "duckdb"}.isdisjoint(modules)
+
+
+@pytest.mark.parametrize(("worker_count", "expected_niceness"), [(8, 0), (9, 19)])
+def test_workers_that_far_outnumber_the_cores_yield_to_their_leader(
+    tmp_path, monkeypatch, worker_count, expected_niceness
+):
+    monkeypatch.setattr(plans, "count_usable_cores", lambda: 4)
+    options = plans.CommonOptions(tmp_path, 8080, worker_count, 1, "127.0.0.1", None)
+    nodes = *plans.plan_local_cluster(options, 3).nodes, *plans.plan_embedded(options).nodes
+    assert {node.worker_niceness for node in nodes} == {expected_niceness}

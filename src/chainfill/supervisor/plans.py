@@ -39,7 +39,10 @@ MAX_DEFAULT_LOCAL_WORKER_COUNT = 16
 MAX_LOOKUP_PROCESS_COUNT = 8
 """They answer about 20,000 requests a second, which is more than one disk's share of a cluster's lookups."""
 WORKER_NICENESS = 10
-"""On a machine that also serves lookups, which a backfill would delay. See journal/scans-on-holders.md."""
+"""Beside the roles that a backfill would delay. See journal/scans-on-holders.md."""
+MAX_NICENESS = 19
+MAX_WORKERS_PER_CORE = 2
+"""Beyond it, workers run only when no other role can. See journal/work-follows-demand.md."""
 MEMORY_BYTES_PER_WORKER = 1 << 30
 CORES_PER_API_PROCESS = 8
 """On a machine that has other roles too. Each process follows the commit log and holds the children."""
@@ -109,14 +112,16 @@ def _count_processes(reserved_core_count: int = 0) -> int:
 
 def plan_embedded(options: CommonOptions) -> Deployment:
     check_base_port("--port", options.port, last_offset=0)
+    # Without etcd and Garage, the other roles need too little CPU time to deserve a core.
+    worker_count = _get_local_worker_count(options, _count_processes())
     plan = NodePlan(
         peer=Peer("node0", LOOPBACK_HOST, options.port),
         directory=options.data_directory,
         roles=INDEXER_ROLES,
         stores=get_embedded_locations(options.data_directory),
         secret=load_local_secret(options.data_directory),
-        # Without etcd and Garage, the other roles need too little CPU time to deserve a core.
-        worker_count=_get_local_worker_count(options, _count_processes()),
+        worker_count=worker_count,
+        worker_niceness=_get_worker_niceness(worker_count),
         api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS),
         cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
@@ -148,6 +153,7 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
             stores=stores,
             secret=secret,
             worker_count=len(range(index, worker_count, node_count)),
+            worker_niceness=_get_worker_niceness(worker_count),
             api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS * node_count),
             cache_directory=options.cache_directory,
             cache_bytes=options.cache_bytes,
@@ -189,13 +195,14 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
             metadata, storage_peers, options.data_directory, node.secret, local_node
         )
         stores = StoreLocations(metadata, replace(objects, zone=node.zone), objects.replication_factor)
+    worker_count = get_default_worker_count() if options.worker_count is None else options.worker_count
     plan = NodePlan(
         peer=peer,
         directory=options.data_directory,
         roles=roles,
         stores=stores,
         secret=node.secret,
-        worker_count=get_default_worker_count() if options.worker_count is None else options.worker_count,
+        worker_count=worker_count,
         api_process_count=_get_api_process_count(
             options, 1 if roles == {Role.API} else CORES_PER_API_PROCESS
         ),
@@ -204,7 +211,7 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         coordinator_ports=tuple(peer.base_port + offset for offset in coordinator_offsets),
         core_count=_count_processes(),
         lookup_process_count=count_lookup_processes(),
-        worker_niceness=WORKER_NICENESS if roles & {Role.STORAGE, Role.API} else 0,
+        worker_niceness=_get_worker_niceness(worker_count, WORKER_NICENESS) if roles - {Role.WORKER} else 0,
         bind_host=bind_host,
         api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
         metadata_peers=metadata_peers,
@@ -245,6 +252,11 @@ def _get_local_worker_count(options: CommonOptions, default_count: int) -> int:
     if options.worker_count is not None:
         return options.worker_count
     return min(default_count, MAX_DEFAULT_LOCAL_WORKER_COUNT)
+
+
+def _get_worker_niceness(worker_count: int, default_niceness: int = 0) -> int:
+    """Among many workers, the leader that they all wait for would get no more time than each of them."""
+    return MAX_NICENESS if worker_count > MAX_WORKERS_PER_CORE * count_usable_cores() else default_niceness
 
 
 def _get_api_process_count(options: CommonOptions, cores_per_process: int) -> int:
