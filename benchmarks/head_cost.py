@@ -1,6 +1,7 @@
 """Measures the provider calls that following the head costs, and whether the follower keeps up.
 
-    python -m benchmarks.head_cost slow fast fast-known fast-quiet window [--no-real-blooms]
+    python -m benchmarks.head_cost slow fast fast-known fast-quiet window
+        [--no-real-blooms] [--no-receipts-root]
 
 The calls a second include those of the background verification. A block's delay runs
 from the first sample of the provider with it to the first such watermark.
@@ -15,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from benchmarks.head_freshness import time_read
+from benchmarks.head_freshness import NO_ROOT_SETTINGS, time_read
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
@@ -93,13 +94,15 @@ def run_benchmark(
     scenarios: list[str],
     latency_ms: float = 30,
     real_blooms: bool = True,
+    receipts_root: bool = True,
     seconds: float = 60,
     seed: int = secrets.randbelow(2**31),
 ) -> None:
     """`window` counts all calls from an empty store to the head, those of the backfill too."""
     provider = {"provider.latency_ms": latency_ms, "provider.real_blooms": real_blooms}
+    chain = {} if receipts_root else NO_ROOT_SETTINGS
     for name in scenarios:
-        result = run_scenario(name, SCENARIOS[name] | provider, seconds, seed)
+        result = run_scenario(name, SCENARIOS[name] | provider | chain, seconds, seed)
         print(f"{name}, seed {seed}: {result}; events exact", flush=True)
 
 

@@ -1,6 +1,7 @@
 """Measures how many `to_block=latest` reads are refused or delayed behind a slow provider.
 
     python -m benchmarks.head_freshness --latency-ms 1000 --block-time 2
+        [--no-receipts-root] [--read-timeout 0]
 
 The provider is fast until the indexer is live. Reads start at a fixed rate, whatever the earlier ones do.
 """
@@ -21,12 +22,14 @@ from chainfill.testbed.verification import verify_ranges
 
 READ_INTERVAL_SECONDS = 0.1
 WARMUP_SECONDS = 10
+DEFAULT_READ_TIMEOUT = 2.0
+NO_ROOT_SETTINGS = {"chain.receipts_root": "zero"}
 
 
-def time_read(api: ApiClient) -> float | None:
+def time_read(api: ApiClient, timeout: float = DEFAULT_READ_TIMEOUT) -> float | None:
     """Return the seconds until the answer, or None for a refusal."""
     start_time = time.monotonic()
-    page = api.get_if_available("events", order="desc", limit=1, to_block="latest")
+    page = api.get_if_available("events", order="desc", limit=1, to_block="latest", timeout=timeout)
     return None if page is None else time.monotonic() - start_time
 
 
@@ -34,11 +37,14 @@ def run_benchmark(
     latency_ms: float = 1000,
     block_time: float = 2,
     reorg_interval: float = 0,
+    receipts_root: bool = True,
+    read_timeout: float = DEFAULT_READ_TIMEOUT,
     seconds: float = 60,
     profile: str = "small",
     seed: int = secrets.randbelow(2**31),
 ) -> None:
-    settings = {"chain.block_time": block_time, "chain.reorg_interval": reorg_interval}
+    settings: dict = {"chain.block_time": block_time, "chain.reorg_interval": reorg_interval}
+    settings |= {} if receipts_root else NO_ROOT_SETTINGS
     with (
         tempfile.TemporaryDirectory() as directory,
         Simulator(Path(directory), profile, settings, seed=seed) as simulator,
@@ -52,7 +58,7 @@ def run_benchmark(
         chain.post("counters/reset")
         reads = []
         for _ in range(round(seconds / READ_INTERVAL_SECONDS)):
-            reads.append(executor.submit(time_read, indexer.api))
+            reads.append(executor.submit(time_read, indexer.api, read_timeout))
             time.sleep(READ_INTERVAL_SECONDS)
         call_rate = chain.get("counters")["calls"] / seconds
         delays = [delay for read in reads if (delay := read.result()) is not None]

@@ -22,7 +22,7 @@ A worker leaves a marked block unchanged only with a proof, or once every endpoi
 
 So an endpoint is not awaited while its polls fail or hang, while it shows another branch, or once it has left a block unanswered for 30 s. It is awaited again when it answers the third read of a block, 10 to 15 s after the second.
 A first version gave each call 30 s instead of each block, and held the watermark for 66 s beside hanging queries.
-Awaiting an endpoint on another branch was tried too. It refused `latest` for 30 s after each reorg that a stopped node had missed.
+Awaiting an endpoint on another branch was tried too. It refused `latest` for 30 s after each reorg that a stopped node had missed. That cost was [accepted later](bug-reorg-skips-second-read.md).
 
 The second read starts when the block is committed, instead of 1 to 1.5 s later. A block stays due in the commit log until a third read, 10 s later, so a crash does not lose that read, as it did while only the leader's memory had it.
 The third reads run in a task of their own and share their queries, so they delay no new block. A failed round is repeated after 0.25 to 2 s instead of 5 s.
@@ -43,7 +43,7 @@ An independent tester (a model) broke the first version in five ways, all withou
 The new timing exposed one more: an endpoint that failed right after it had shown a log was left out of the repair task, so the worker did not miss it. The task now says that one is excluded.
 
 The second read still costs a round trip. With 2 s blocks and `timeout=0`, `latest` was refused in 0 of 78 reads at 0.9 s of latency, 5 of 79 at 1.0 s, 66 of 79 at 1.5 s, and 71 of 79 beside an endpoint limited to 3 calls a second (one run each).
-Sending it together with the first read would avoid that, but a sole endpoint's two answers would then show the same moment.
+Sending it together with the first read would avoid that, but a sole endpoint's two answers would then show the same moment. It now [follows the first by 100 ms](early-second-read.md).
 
 **Cost.** Without roots, the watermark follows the slowest endpoint that is within 30 s. `latest` is refused while that one trails by more than about 4 s. An endpoint whose queries fail holds the watermark once for 30 s.
 One that stops does so for 10 s and three blocks: with 30 s, an earlier tester's case of a stopped endpoint failed again.

@@ -39,6 +39,7 @@ from chainfill.rpc.headers import (
 )
 from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.request_context import Call, CallResult, RequestContext, wait_before_retry
+from chainfill.rpc.request_timer import record_request
 from chainfill.rpc.skipped_blocks import resolve_headers
 from chainfill.rpc.transport.http import RpcTransport
 
@@ -241,6 +242,7 @@ class EndpointClient:
             )
         )
         self.limits = permit.limits
+        record_request()
         return permit
 
     async def _send_batch(

@@ -62,6 +62,18 @@ def is_late_log(log, _):
     return (log.block, log.index) == (325, 1)
 
 
+def omit_at_first(seconds):
+    """All routes lack the late log, for `seconds` from the first call for the data of its block."""
+    call_times = []
+
+    def is_early(call):
+        if call.route in Route.DATA and 325 in call.blocks:
+            call_times.append(call.seconds)
+        return bool(call_times) and call.seconds < call_times[0] + seconds
+
+    return When(is_early, Omit(is_late_log, Route.DATA))
+
+
 LATE_ALTERATION = Alter(is_late_log, {"data": ZERO_HASH}, Route.DATA)
 MEDIUM_CHAIN = replace(LONG_CHAIN, last_block=330, own=[*range(1, 331)] * 3)
 
@@ -121,6 +133,23 @@ ROWS = [
             ("answers_in_4_seconds", Delay(4, Route.BLOCKS)),
             ("fails_queries_for_12_seconds", fail_between(325, 331, Route.DATA)),
         )
+    ),
+    follow(
+        "new_log_is_omitted_while_the_range_queries_of_both_endpoints_fail",
+        EXACT,
+        [Omit(is_late_log, Route.DATA), fail_between(325, 331, Route.RANGE)],
+        replace(LONG_CHAIN, last_block=340),
+        other_endpoints=[Endpoint(Delay(0.05, Route.BLOCKS), fail_between(325, 331, Route.DATA))],
+        **SECOND_READ,
+    ),
+    follow(
+        "second_read_goes_on_while_the_range_queries_of_both_endpoints_fail",
+        EXACT,
+        [fail_between(310, 340, Route.RANGE)],
+        replace(LONG_CHAIN, last_block=340),
+        other_endpoints=[Endpoint(fail_between(310, 340, Route.RANGE))],
+        max_lag_blocks=3,
+        **SECOND_READ,
     ),
     *(
         follow(
@@ -230,6 +259,32 @@ ROWS = [
         [Since(Stage.HEAD, Delay(1.5, Route.BLOCKS))],
         max_lag_blocks=2,
         **SECOND_READ,
+    ),
+    follow(
+        "second_reads_of_a_fast_chain_overlap_at_a_latency_of_1_second",
+        EXACT,
+        [Since(Stage.HEAD, Delay(1, Route.BLOCKS))],
+        replace(FAST_CHAIN, last_block=460, own=range(1, 461), block_seconds=0.5),
+        max_lag_blocks=7,
+        **SECOND_READ,
+    ),
+    follow(
+        "slow_endpoint_omits_a_new_log_only_at_the_moment_of_the_first_read",
+        EXACT,
+        [Since(Stage.HEAD, Delay(1, Route.BLOCKS)), omit_at_first(0.09)],
+        MEDIUM_CHAIN,
+        **SECOND_READ,
+    ),
+    *(
+        follow(
+            f"slow_endpoint_omits_a_new_log_beside_a_slow_one_that_trails_by_{block_count}_blocks",
+            EXACT,
+            [Since(Stage.HEAD, Delay(1, Route.BLOCKS)), Omit(is_late_log, Route.DATA)],
+            replace(LONG_CHAIN, last_block=340),
+            other_endpoints=[Endpoint(Since(Stage.HEAD, Delay(1.05, Route.BLOCKS), Trail(block_count, 340)))],
+            **SECOND_READ,
+        )
+        for block_count in (0, 1, 6)
     ),
     follow(
         "first_system_log_of_a_known_chain_id_comes_late",

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -110,7 +111,8 @@ class BlockIndexer:
         scope = InvalidLogScope(definition.sources, {})
         with scope.activate():
             request = build_request(self._state, definition, headers)
-            read = await self.reader.fetch_logs(request, endpoint_index)
+            fetch_logs = partial(self.reader.fetch_logs, request, endpoint_index)
+            read = await self.rechecker.early_queries.run_first_read(definition, headers, fetch_logs)
         return BlockLogs(read.logs, [scope], [read])
 
     async def build_operations(

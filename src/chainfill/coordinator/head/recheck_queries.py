@@ -13,10 +13,10 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Coroutine, Iterable, Sequence
-from functools import partial
+from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
+from chainfill.coordinator.head.early_queries import EarlyQueries
 from chainfill.coordinator.head.recheck_schedule import MAX_WAIT_SECONDS
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
@@ -51,7 +51,7 @@ class RecheckResponses(NamedTuple):
     blocks: range
     """A prefix of the requested blocks, which may be empty."""
     logs: dict[int, LogBatch]
-    """By endpoint index."""
+    """By endpoint index. If all queries have failed, the caller passes other reads to `record_answers`."""
     missing_indexes: set[int]
     """Of the awaited endpoints that lack the first block, or have not answered the query."""
 
@@ -72,14 +72,23 @@ class RecheckQueries:
         self._waits: dict[int, tuple[object, float, int]] = {}
         """By endpoint that lacks a block: its position, since when, and the stored tip at that time."""
         self._indexes = range(len(client.chain.endpoints))
+        self.early_queries = EarlyQueries(state, client, sources, self._is_awaited, self._query_logs)
 
     async def query_due_blocks(
         self, definition: ChainDefinition, blocks: range, deadline: float, is_urgent: bool
     ) -> RecheckResponses:
         """Query the blocks that all awaited endpoints have. At `deadline` the others are overdue."""
-        reaches = await self._call_endpoints(
-            self._indexes, partial(self._find_reach, blocks), deadline, is_urgent
-        )
+
+        async def find_reach(index: int) -> _Reach | None:
+            if is_urgent and (header := await self.early_queries.wait_for_logs(definition, blocks, index)):
+                return _Reach(min(header.number, blocks[-1]), header.timestamp)
+            return await self._find_reach(blocks, index)
+
+        async def fetch_logs(index: int) -> LogBatch:
+            logs = await self.early_queries.take_logs(definition, blocks, index) if is_urgent else None
+            return await self._query_logs(definition, blocks, index) if logs is None else logs
+
+        reaches = await self._call_endpoints(self._indexes, find_reach, deadline, is_urgent)
         newest_timestamp = max((reach.head_timestamp for reach in reaches.values()), default=0)
         for index, reach in reaches.items():
             is_old = newest_timestamp - reach.head_timestamp > MAX_WAIT_SECONDS
@@ -93,12 +102,16 @@ class RecheckQueries:
         last_block = min(map(ends.__getitem__, filter(self._is_awaited, ends)), default=max(ends.values()))
         blocks = range(blocks.start, last_block + 1)
         indexes = [index for index, end in ends.items() if end >= last_block]
-        logs = await self._call_endpoints(
-            indexes, partial(self._query_logs, definition, blocks), deadline, is_urgent
+        logs = await self._call_endpoints(indexes, fetch_logs, deadline, is_urgent)
+        return RecheckResponses(
+            blocks, logs, self.record_answers(logs, deadline, is_urgent) if logs else set()
         )
+
+    def record_answers(self, indexes: Collection[int], deadline: float, is_urgent: bool) -> set[int]:
+        """Return the awaited endpoints that are not among `indexes`. At `deadline` they are overdue."""
         if not is_urgent:
-            self.overdue_indexes -= logs.keys()
-        return RecheckResponses(blocks, logs, self._find_missing_endpoints(logs, deadline) if logs else set())
+            self.overdue_indexes.difference_update(indexes)
+        return self._find_missing_endpoints(indexes, deadline)
 
     async def query_passed_blocks(self, definition: ChainDefinition, blocks: range) -> RecheckResponses:
         """No answer waits for this query, so it skips the endpoints that lack a block."""
@@ -178,7 +191,9 @@ class RecheckQueries:
     async def _find_reach(self, blocks: range, index: int) -> _Reach | None:
         client, state = self._client.get_head_client(index), self._state
         # The query is anchored, so a poll's word suffices here. The only endpoint has served the blocks.
-        last = (shown := self._sources[index].last_head) and shown.header
+        # Behind a slow endpoint, polls have often shown a further block that is not stored yet.
+        shown = (head.header for head in reversed(self._sources[index].heads.values()) if not head.is_assumed)
+        last = next((header for header in shown if header.number <= state.blocks[-1].number), None)
         is_shown = last and last.number >= blocks[-1] and last.hash == state.get_block_hash(last.number)
         if last and (is_shown or len(self._indexes) == 1):
             return _Reach(blocks[-1], last.timestamp)
@@ -196,11 +211,13 @@ class RecheckQueries:
             return _Reach(min(head.number, blocks[-1]), head.timestamp)
         return _Reach(min(head.number, blocks.start - 1), head.timestamp, stored_hash and head_hash)
 
-    async def _query_logs(self, definition: ChainDefinition, blocks: range, index: int) -> LogBatch:
+    async def _query_logs(
+        self, definition: ChainDefinition, blocks: range, index: int, anchor: Anchor | None = None
+    ) -> LogBatch:
         client = self._client.get_head_client(index)
         with InvalidLogScope(definition.sources, {}).activate():
             return await query_range(
-                client, blocks, build_head_filter(definition.sources), self._get_anchor(blocks)
+                client, blocks, build_head_filter(definition.sources), anchor or self._get_anchor(blocks)
             )
 
     def _get_anchor(self, blocks: range) -> Anchor:

@@ -9,6 +9,7 @@ after it was saved, when a node has had time to index it.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -95,6 +96,8 @@ class _Recheck:
     has_defect: bool = False
     lacks_endpoint: bool = False
     """An awaited endpoint has not answered, so no block passes."""
+    has_failed_queries: bool = False
+    """No range query was answered, so each awaited endpoint has to serve the blocks one by one."""
     cause: str | None = None
     """Why some blocks have not passed."""
 
@@ -118,6 +121,7 @@ class HeadRechecker:
         self._children = children
         self._fetch_stored_logs = fetch_stored_logs
         self._queries = RecheckQueries(state, client, sources)
+        self.early_queries = self._queries.early_queries
         self._has_new_blocks = asyncio.Event()
         self._block_counts, self._renumbered_counts = Counter[int](), Counter[int]()
         """By endpoint index."""
@@ -128,12 +132,13 @@ class HeadRechecker:
         """Why, and when, a block has last failed to pass after `STALL_SECONDS`."""
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._recheck_urgent_blocks())
-            group.create_task(self._recheck_older_blocks())
-            while True:
-                self.record_saved_blocks()
-                await asyncio.sleep(TICK_SECONDS)
+        with contextlib.closing(self.early_queries):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._recheck_urgent_blocks())
+                group.create_task(self._recheck_older_blocks())
+                while True:
+                    self.record_saved_blocks()
+                    await asyncio.sleep(TICK_SECONDS)
 
     def record_saved_blocks(self) -> None:
         state, now = self._state, time.monotonic()
@@ -285,6 +290,12 @@ class HeadRechecker:
             if not is_decided and len(recheck.answered_indexes) > 1:
                 numbers = recheck.lacking_blocks.intersection(run) - recheck.wrong_blocks - set(lacking)
                 await self._settle_blocks(recheck, sorted(numbers), fetched.logs)
+            if not is_decided and recheck.has_failed_queries:
+                deadline = self.schedule.get_deadline(run[0], time.monotonic())
+                is_urgent = recheck.occasion is _Occasion.URGENT
+                if indexes := self._queries.record_answers(fetched.endpoint_indexes, deadline, is_urgent):
+                    self._record_missing_endpoints(recheck, indexes)
+                    return
             recheck.passed.add(run[0], run[-1])
 
     async def _settle_blocks(self, recheck: _Recheck, numbers: list[int], shown: LogBatch) -> None:
@@ -321,12 +332,11 @@ class HeadRechecker:
             )
         blocks, responses, missing_indexes = await query
         if missing_indexes:
-            recheck.lacks_endpoint = True
-            labels = self._format_labels(missing_indexes)
-            recheck.cause = f"{labels} has not served it yet. If that recurs, remove it from rpc_urls"
+            self._record_missing_endpoints(recheck, missing_indexes)
         elif not blocks:
             recheck.cause = "no endpoint serves its header. If that lasts, add another endpoint to rpc_urls"
         if not responses:
+            recheck.has_failed_queries = recheck.occasion is not _Occasion.WATCHED
             return blocks
         suspects: set[int] = set()
         for index, logs in responses.items():
@@ -350,6 +360,11 @@ class HeadRechecker:
         for number in suspects:
             recheck.passed.remove(number, number)
         return sorted(suspects)
+
+    def _record_missing_endpoints(self, recheck: _Recheck, indexes: set[int]) -> None:
+        recheck.lacks_endpoint = True
+        labels = self._format_labels(indexes)
+        recheck.cause = f"{labels} has not served it yet. If that recurs, remove it from rpc_urls"
 
     def _select_renumbered_blocks(self, endpoint_index: int, logs: LogBatch, numbers: list[int]) -> list[int]:
         """Return those of `numbers` that a worker has to settle: none for a numbering of its own."""

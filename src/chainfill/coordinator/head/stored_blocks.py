@@ -57,6 +57,7 @@ class StoredBlockReader:
         """Return the first proven read, or else the logs that any endpoint shows. Raises `RpcError`."""
         error = RpcError(f"no endpoint has blocks {first_block} to {last_block} of the stored branch")
         best: HeadLogs | None = None
+        served_indexes = []
         for endpoint_index in range(len(self._client.chain.endpoints)):
             try:
                 async with asyncio.timeout(None if best is None else OTHER_ENDPOINT_TIMEOUT):
@@ -68,6 +69,8 @@ class StoredBlockReader:
                 continue
             if read is not None and not read.needs_recheck:
                 return read
+            if read is not None:
+                served_indexes.append(endpoint_index)
             if best is None or read is None:
                 best = best or read
             elif best.level != read.level:
@@ -77,7 +80,7 @@ class StoredBlockReader:
                 best = replace(best, logs=merge_responses(best.logs, read.logs))
         if best is None:
             raise error
-        return best
+        return replace(best, endpoint_indexes=served_indexes)
 
     async def _read_endpoint(
         self, definition: ChainDefinition, blocks: range, endpoint_index: int

@@ -46,6 +46,8 @@ class HeadLogs:
     """No response of `eth_getLogs` has shown that the last block has no logs outside its root."""
     has_skipped_receipts: bool = False
     """The endpoint supplies them more slowly than the chain grows."""
+    endpoint_indexes: Sequence[int] = ()
+    """Of the endpoints that have served stored blocks again, unless a proof has ended that read."""
 
     @property
     def level(self) -> AssuranceLevel:
