@@ -20,7 +20,7 @@ from chainfill.ingest.sources.portal.messages import PortalAccess, PortalContrad
 from chainfill.ingest.transactions.responses import FieldValue, Transaction
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
-from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
+from chainfill.metastore.operations import ChildSetChange, FetchContext, FetchOrigin, RecordDifference
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.derived import CallDefinition, TransactionField
 from chainfill.model.config.model import ChainConfig, ChainDefinition
@@ -132,6 +132,8 @@ class VerificationTask(Struct, frozen=True):
     """Those with the first event of each source."""
     pruned_blocks: dict[str, list[int]] = {}
     """By source fingerprint, the last blocks whose logs only their blooms have shown."""
+    report_seconds: float = 1.0
+    """Between the reports of a task that is not in the background."""
     has_excluded_endpoint: bool = False
     """`limits` lacks an endpoint that may have the blocks, and so may have caused their marks."""
     is_repair_pending: bool = False
@@ -256,6 +258,7 @@ class CommitRequest(Struct, frozen=True, tag=3):
     """See `Repair`."""
     level: AssuranceLevel = AssuranceLevel.FETCHED
     is_from_portal: bool = False
+    origins: tuple[FetchOrigin, ...] = ()
 
 
 class TaskFinished(Struct, frozen=True, tag=4):

@@ -1,5 +1,6 @@
 """The leases and levels of verification, with workers that report at a given speed for each endpoint."""
 
+import dataclasses
 import itertools
 from pathlib import Path
 from unittest.mock import Mock
@@ -15,21 +16,25 @@ from chainfill.coordinator.maintenance.verification.planner import (
     VerificationLoad,
     VerificationPlanner,
 )
+from chainfill.coordinator.maintenance.verification.task_ranges import DEFAULT_ROW_COUNT
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
-from chainfill.metastore.assurance import RECHECKED_MARK
+from chainfill.metastore.assurance import RECHECKED_MARK, get_fetch_mark
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import (
     BlockId,
+    ManifestEntry,
     MarkWrongBlocks,
     ProposeDefinition,
+    RecordKind,
+    RowCount,
     SetAssurance,
     SetBase,
     SetStallReason,
     SetSuspectRanges,
     SuspectRange,
 )
-from chainfill.metastore.operations import Assure
+from chainfill.metastore.operations import Append, Assure, FetchContext, FetchOrigin
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
 from chainfill.protocol import VerificationMethod, VerificationReport, WrongBlock
@@ -45,7 +50,7 @@ FAST, SLOW, DEAD = 10_000, 10, 0
 
 
 class World:
-    def __init__(self, speeds, options='required_assurance = "fetched"', check_rate=0):
+    def __init__(self, speeds, options='required_assurance = "fetched"', check_rate=0, is_saved=True):
         urls = [
             f'{{ url = "http://host{index}", block_check_calls_per_second = {check_rate} }}'
             for index in range(len(speeds))
@@ -57,7 +62,9 @@ class World:
         self.state.apply(
             1, [ProposeDefinition(self.chain.definition), SetBase(BlockId(LAST_BLOCK, bytes(32)))]
         )
-        append(self.state, 0, LAST_BLOCK)
+        if is_saved:
+            append(self.state, 0, LAST_BLOCK)
+        self.worker_count, self.limits = 1, [EndpointLimits()] * len(speeds)
         self.tasks, self.compared_counts = [], [0] * len(speeds)
         self.edit_report, self.unhealthy_indexes = lambda report: None, set()
         self.fail_over()
@@ -83,14 +90,17 @@ class World:
             self.now += 1
             statuses = [
                 Mock(
-                    limits=EndpointLimits(history_start=start),
+                    limits=replace(limits, history_start=start),
                     requests_per_second=1_000,
                     refused_count=0,
                     head_block=LAST_BLOCK,
                 )
-                for start in self.history_starts
+                for start, limits in zip(self.history_starts, itertools.cycle(self.limits))
             ]
-            planner.observe_load(VerificationLoad(self.has_other_work, True, 1, statuses), self.now)
+            planner.observe_load(
+                VerificationLoad(self.has_other_work, True, self.worker_count, statuses),
+                self.now,
+            )
             for task_id in planner.find_obsolete_tasks():
                 planner.release_task(task_id)
             for lease in list(planner.leases.values()):
@@ -114,6 +124,24 @@ class World:
         if blocks[1] == task.last_block or report.wrong_blocks:
             self.planner.release_task(task.id)
         return None
+
+    def save_record(self, first_block, last_block, endpoint_index=None, row_count=0):
+        """With `endpoint_index`, that endpoint alone has served the record."""
+        state, endpoints = self.state, self.chain.endpoints
+        fingerprints = tuple(source.fingerprint for source in state.definition.sources)
+        record = ManifestEntry(
+            str(first_block),
+            RecordKind.EVENTS,
+            first_block,
+            last_block,
+            b"",
+            fingerprints,
+            row_counts=(RowCount(last_block, 1, row_count),),
+        )
+        marks = [] if endpoint_index is None else [get_fetch_mark(endpoints[endpoint_index])]
+        origins = tuple(FetchOrigin(mark, first_block, last_block) for mark in marks)
+        context = FetchContext(state.definition.version, state.branch_epoch, last_block)
+        assert commit(state, Append(record, context, origins=origins)) is None
 
     def explain_stall(self):
         return explain_stall(self.state, self.planner, self.chain.endpoints)
@@ -292,6 +320,25 @@ def test_config_that_requires_the_recheck_waits_for_an_endpoint_that_it_adds():
     world.run_for(15)
     assert world.planner.allows_activation()
     assert build_warning(world.state, world.planner, world.chain.endpoints) is None
+
+
+@pytest.mark.parametrize("indexes", [(0, 1), (1,), (1, 2)], ids=["added", "replaced", "replaced_by_two"])
+def test_status_warns_until_a_new_endpoint_has_read_all_saved_blocks(indexes):
+    world = World([FAST], 'required_assurance = "rechecked"', is_saved=False)
+    world.save_record(0, 98_999, row_count=DEFAULT_ROW_COUNT)
+    world.save_record(99_000, LAST_BLOCK)
+    world.run_for(15)
+    chain = World([FAST] * 3, 'required_assurance = "rechecked"').chain
+    world.chain = dataclasses.replace(chain, endpoints=tuple(chain.endpoints[index] for index in indexes))
+    world.speeds, world.worker_count = [FAST // 10] * len(indexes), 2
+    world.history_starts, world.compared_counts = [0] * len(indexes), [0] * len(indexes)
+    world.fail_over()
+    for _ in range(200):
+        warning = build_warning(world.state, world.planner, world.chain.endpoints)
+        assert ("has not read it yet" in (warning or "")) == (world.compared_counts[-1] <= LAST_BLOCK)
+        assert world.state.get_watermark(world.state.definition) == LAST_BLOCK
+        world.run_for(1)
+    assert warning is None
 
 
 @mark_known_issue("The history stays readable, see journal/recheck-evidence.md")

@@ -29,6 +29,7 @@ class QueueKey(NamedTuple):
     is_pinned: bool
     is_log_query: bool
     is_background: bool
+    preferred_index: int | None
 
 
 class SavedEndpoint(msgspec.Struct):

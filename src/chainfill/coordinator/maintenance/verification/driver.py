@@ -8,6 +8,7 @@ from functools import partial
 from typing import NamedTuple
 
 from chainfill.coordinator.committer import CommitCallback, Committer
+from chainfill.coordinator.maintenance.verification.levels import MAX_RANGE_COUNT
 from chainfill.coordinator.maintenance.verification.planner import (
     VerificationLease,
     VerificationLoad,
@@ -116,7 +117,17 @@ class VerificationDriver:
         """Also without a report, since the level may stop waiting for a silent endpoint."""
         while True:
             await asyncio.sleep(IDLE_SECONDS if self.planner.is_idle else PROMOTION_SECONDS)
-            await self._committer.commit(self.planner.decide_promotions)
+            await self._commit_promotions()
+
+    async def _commit_promotions(self) -> None:
+        operations: list[Operation] = []
+
+        def decide_operations() -> list[Operation]:
+            operations[:] = self.planner.decide_promotions()
+            return operations
+
+        while await self._committer.commit(decide_operations) and len(operations) >= MAX_RANGE_COUNT:
+            pass
 
     async def _check_report(self, report: VerificationReport, callback: CommitCallback) -> None:
         if (lease := self.planner.leases.get(report.task_id)) is None:
@@ -167,7 +178,7 @@ class VerificationDriver:
                 self._log_report(item.report)
                 accepted.append(item)
         if any(item.report.compared_blocks for item in accepted):
-            await self._committer.commit(planner.decide_promotions)
+            await self._commit_promotions()
         for item in accepted:
             item.callback(None)
 

@@ -52,6 +52,12 @@ class Pass:
     """For how long it has had work and has compared none of it, while another pass was not stuck."""
     tail: tuple[int, float] = MAX_BLOCK, -math.inf
     """The highest block that could be verified when the pass last reached it, and that time."""
+    history_end: int = MAX_BLOCK
+    """The first such block. Later ones are new, and each endpoint reads them within seconds."""
+    prefix_time: float = -math.inf
+    """When it has last got a short task at the end of the saved prefix, while a fetch extended that."""
+    growing_ranges: list[tuple[int, int]] = field(default_factory=list)
+    """Saved blocks that are too few for a task, and whose next block is not saved yet."""
     is_unavailable: bool = False
     """It has work, but its endpoint is unhealthy or lacks the blocks."""
     retry_time: float = -math.inf
@@ -102,10 +108,6 @@ class Pass:
         return self.silent_seconds > SILENCE_SECONDS
 
     @property
-    def has_caught_up(self) -> bool:
-        return self.tail[0] < MAX_BLOCK
-
-    @property
     def is_stuck(self) -> bool:
         return self._stuck_seconds > STUCK_SECONDS
 
@@ -134,11 +136,11 @@ class Pass:
         if not (self.task_count or self.deferred):
             self._failure_count = 0
 
-    def record_elapsed_time(self, seconds: float, is_shared_fault: bool) -> None:
+    def record_elapsed_time(self, seconds: float, counts_silence: bool) -> None:
         self.busy_seconds += seconds * bool(self.task_count)
         if self.task_count or self.is_unavailable or self.is_failing:
             self._stuck_seconds += seconds
-            self.silent_seconds += seconds * (not is_shared_fault)
+            self.silent_seconds += seconds * counts_silence
 
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
         self.call_weight += report.call_weight

@@ -3,8 +3,10 @@
 Rules:
 
 - The work of a pass is the complement of its blocks in the commit log, so it survives failovers and ends.
-- Each endpoint has its own recheck, since nothing records which of them has served a block. Blocks are
-  rechecked once all of these passes have confirmed them, except those that are silent or lack the blocks.
+- Each endpoint has its own recheck. Blocks are rechecked once all of these passes have confirmed them,
+  except those that are silent or lack the blocks. Its fetch may count instead: see `first_reads`.
+- A recheck that the watermark waits for also reads the saved blocks above a gap. No endpoint is passed over
+  for those, since nothing waits for them yet.
 - A *late* recheck reads the blocks that have got their level without its endpoint. It is a pass of its own,
   so that its failures on old blocks delay none that the watermark waits for.
 - An endpoint that serves no range because it lacks another one's log may be the honest one. Its recheck is
@@ -21,13 +23,21 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from chainfill.coordinator.maintenance.verification.check_rate import CheckRate
+from chainfill.coordinator.maintenance.verification.first_reads import (
+    collect_delegated_blocks,
+    list_confirmed_fetches,
+)
 from chainfill.coordinator.maintenance.verification.levels import list_evidence, list_promotions
 from chainfill.coordinator.maintenance.verification.passes import (
     UNDECIDED_BLOCKS_PER_TASK,
     Pass,
     get_pass_name,
 )
-from chainfill.coordinator.maintenance.verification.task_ranges import find_earliest_records, select_records
+from chainfill.coordinator.maintenance.verification.task_ranges import (
+    count_unclaimed_blocks,
+    find_earliest_records,
+    select_records,
+)
 from chainfill.coordinator.maintenance.verification.wrong_blocks import WrongBlocks
 from chainfill.coordinator.scheduling.gaps import (
     Gap,
@@ -43,10 +53,11 @@ from chainfill.metastore.assurance import (
     UNDECIDED_MARK,
     WRONG_MARK,
     BlockRange,
+    get_fetch_mark,
 )
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet, Coverage
-from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
+from chainfill.metastore.coverage import BlockSet, Coverage, get_child_source_mask
+from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind, SetAssurance
 from chainfill.metastore.operations import Assure, Operation
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Endpoint
@@ -67,6 +78,14 @@ MIN_CHECK_BLOCKS = 24
 URGENT_CHECK_BLOCKS = 512
 CALLS_PER_SECOND_PER_TASK = 500
 URGENT_TASKS_PER_WORKER = 4
+RECHECK_TASKS_PER_WORKER = 3
+"""Of all endpoints together. A task leaves its core idle while it loads rows or waits for a response."""
+PACED_RECHECK_TASK_COUNT = 2
+"""One uses the endpoint's rate while the other starts or ends."""
+RARE_REPORT_SECONDS, MAX_FREQUENT_REPORTERS = 3.0, 200
+"""Under a rate limit or among more tasks. A report costs a call to each endpoint, and the leader a commit."""
+RANGES_PER_SCAN_STEP, SCAN_STEP_SECONDS = 100, 0.02
+"""A scan of all leases and marks is used for this long, so scans take a fixed share of the leader's time."""
 MAX_BACKGROUND_TASK_COUNT = 256
 """Of one pass. Each of their calls costs the leader a round trip, while it also follows the head."""
 GAP_EDGE_BLOCKS = 8
@@ -101,6 +120,23 @@ class VerificationLease:
     """A report has lost a race, or an operator's repair has begun, which is no failure of the endpoint."""
 
 
+@dataclass
+class _Scan:
+    """The work that one pass had left at one time, less the tasks that were leased since."""
+
+    timelines: list[SourceCoverage]
+    skipped: BlockSet
+    """It is claimed in each of `timelines`."""
+    excluding_passes: Sequence[Pass]
+    """Their leases are among `skipped`."""
+    unsaved: BlockSet
+    """Empty if the pass reads only the saved prefix."""
+    last_block: int
+    unread_block_count: int
+    version: object
+    expiry_time: float
+
+
 class VerificationPlanner:
     def __init__(
         self,
@@ -128,6 +164,12 @@ class VerificationPlanner:
         self._idle_seconds = self._busy_seconds = 0.0
         self._implausible_gaps: list[tuple[float, int, int]] = []
         """A heap, by the negative surprise."""
+        self._fetch_marks = list(map(get_fetch_mark, endpoints))
+        self._refuted_indexes: set[int] = set()
+        """Of the endpoints that have served a wrong block."""
+        self._scans: dict[tuple[Pass, bool], _Scan] = {}
+        """By whether the definition is the active one too."""
+        self._obsolescence_time = -math.inf
 
     def observe_load(self, load: VerificationLoad, now: float) -> None:
         seconds, self._load, self._now = max(0.0, now - self._now), load, now
@@ -139,8 +181,9 @@ class VerificationPlanner:
                 self._idle_seconds = START_DELAY_SECONDS
         # A fault that stops all passes, such as that of a worker or the network, is no endpoint's.
         is_shared_fault = all(item.is_stuck for item in self.rechecks)
+        is_awaited = not self._waits_for_fetch
         for item in self.rechecks:
-            item.record_elapsed_time(seconds, is_shared_fault)
+            item.record_elapsed_time(seconds, is_awaited and not is_shared_fault)
         for item in self.rechecks if len(self.rechecks) > 1 and self._state.definitions else ():
             last_block = max(map(self.get_last_block, self._state.definitions))
             item.record_served_block(self._find_served_block(item, last_block), last_block, now)
@@ -158,11 +201,9 @@ class VerificationPlanner:
         )
 
     def get_last_block(self, definition: ChainDefinition) -> int:
-        """Return the highest block that can be verified. The head follower has those above the base."""
-        blocks = self._state.get_saved_block(definition), self._state.backfill_end_block
-        last_block = min(-1 if number is None else number for number in blocks)
-        first_pending_block = self._state.suspect_ranges.first_pending_block
-        return last_block if self._is_repair_stalled else min(last_block, first_pending_block - 1)
+        """Return the end of the prefix that can be verified."""
+        saved_block = self._state.get_saved_block(definition)
+        return -1 if saved_block is None else min(saved_block, self._get_end_block(definition))
 
     def get_history_start(self, own_pass: Pass) -> int:
         endpoints = self._load.endpoints
@@ -214,6 +255,9 @@ class VerificationPlanner:
 
     def find_obsolete_tasks(self) -> list[str]:
         """Also the tasks that have to give way to other work."""
+        if self._now < self._obsolescence_time:
+            return []
+        self._obsolescence_time = self._get_expiry_time(len(self.leases))
         return [
             task_id
             for task_id, lease in self.leases.items()
@@ -239,7 +283,9 @@ class VerificationPlanner:
             return
         own_pass.task_count -= 1
         if lease.next_block > task.last_block:
-            own_pass.tail = (task.last_block, self._now) if lease.is_tail else own_pass.tail
+            if lease.is_tail:
+                own_pass.tail = task.last_block, self._now
+                own_pass.history_end = min(own_pass.history_end, task.last_block)
         elif error is not None and not (lease.is_void or lease.wrong_blocks):
             own_pass.record_failure(lease.next_block, task.last_block, error, self._now)
 
@@ -257,7 +303,8 @@ class VerificationPlanner:
         operations: list[Operation] = []
         if (own_pass := lease.own_pass) is not None:
             names = own_pass.name, self.rechecks[own_pass.endpoint_index].name
-            evidence = list_evidence(lease.definition, task, report, *names, self._rechecks_proven_blocks)
+            evidence = [*list_evidence(lease.definition, task, report, *names, self._rechecks_proven_blocks)]
+            evidence += [] if wrong else self._list_confirmed_fetches(own_pass.endpoint_index, evidence)
             operations += (Assure(item, lease.sequence, task.fetch_epoch) for item in evidence)
         repaired = tuple(filter(self.wrong_blocks.is_repairable, report.repaired_blocks))
         for numbers, is_wrong in (wrong, True), (repaired, False):
@@ -268,6 +315,12 @@ class VerificationPlanner:
         """Call once the operations of `report` are committed."""
         self.wrong_blocks.record_report(lease.definition.version, report)
         lease.wrong_blocks.update(block.reference.block_number for block in report.wrong_blocks)
+        if report.wrong_blocks or report.disputed_blocks or report.unconfirmed_ranges:
+            self._scans.clear()
+        for index, mark in enumerate(self._fetch_marks) if report.wrong_blocks else ():
+            fetched = self._state.assurance.collect_blocks(mark, lease.definition.sources)
+            if any(fetched.overlaps(number, number) for number in lease.wrong_blocks):
+                self._refuted_indexes.add(index)
         for surprise, first_block, last_block in report.implausible_gaps:
             # A pruned history ends just below its first log, so both ends of a long gap are checked.
             edges = (
@@ -278,7 +331,8 @@ class VerificationPlanner:
                 (max(first, first_block), min(last, last_block)) for first, last in edges
             ):
                 heapq.heappush(self._implausible_gaps, (-surprise, first, last))
-        self._implausible_gaps = heapq.nsmallest(MAX_GAP_COUNT, self._implausible_gaps)
+        if len(self._implausible_gaps) > 2 * MAX_GAP_COUNT:
+            self._implausible_gaps = heapq.nsmallest(MAX_GAP_COUNT, self._implausible_gaps)
         if lease.own_pass is not None:
             lease.next_block = report.compared_blocks[1] + 1 if report.compared_blocks else lease.next_block
             is_proof_required = (
@@ -299,11 +353,11 @@ class VerificationPlanner:
         return [item for item in self.rechecks if item.is_slow(most_blocks - item.block_count, highest_speed)]
 
     def decide_promotions(self) -> list[Operation]:
-        awaited = [
-            (item.name, [self._get_pruned_blocks(item), *item.lacked_blocks])
-            for item in self.rechecks
-            if not item.is_silent
-        ]
+        prefix = 0, max(map(self.get_last_block, self._state.definitions), default=-1)
+        awaited = []
+        for item in self.rechecks:
+            lacked = [prefix] if item.is_silent else item.lacked_blocks.list_overlaps(*prefix)
+            awaited.append((item.name, [self._get_pruned_blocks(item), *lacked]))
         undecided = [blocks for item in (*self.rechecks, *self.late_rechecks) for blocks in item.undecided]
         confirming = [item.name for item in self.rechecks if not self._is_overruled(item)]
         promotions = list_promotions(self._state, confirming, awaited, undecided)
@@ -314,6 +368,16 @@ class VerificationPlanner:
         return self._idle_seconds >= START_DELAY_SECONDS and not self._load.has_other_work
 
     @property
+    def _waits_for_fetch(self) -> bool:
+        """Whether all of the saved prefix is rechecked, and the blocks after it are still to be fetched."""
+        return self._state.pending_definition is None and all(
+            self._state.assurance.get_prefix_end(RECHECKED_MARK, item.sources)
+            >= self.get_last_block(item)
+            < self._get_end_block(item)
+            for item in self._state.definitions
+        )
+
+    @property
     def _is_repair_stalled(self) -> bool:
         """A refetch with fewer rows is refused. Only verification can remove the false ones among them."""
         return bool(self._state.stall_reason) and self._state.suspect_ranges.first_pending_block < MAX_BLOCK
@@ -322,6 +386,47 @@ class VerificationPlanner:
     def _rechecks_proven_blocks(self) -> bool:
         """A proof rests on its endpoint's `receiptsRoot`, and another endpoint may have another one."""
         return len(self._endpoints) > 1
+
+    def _get_end_block(self, definition: ChainDefinition) -> int:
+        """Return the last block that can be verified once saved. The follower has those above the base."""
+        state = self._state
+        return min(
+            -1 if state.backfill_end_block is None else state.backfill_end_block,
+            MAX_BLOCK if definition.end_block is None else definition.end_block,
+            MAX_BLOCK if self._is_repair_stalled else state.suspect_ranges.first_pending_block - 1,
+            *(state.get_last_checked_block(source.fingerprint) for source in definition.sources),
+        )
+
+    def _get_expiry_time(self, range_count: int) -> float:
+        step_count = range_count // RANGES_PER_SCAN_STEP
+        return self._now + step_count * SCAN_STEP_SECONDS if step_count else -math.inf
+
+    def _counts_fetches(self, endpoint_index: int) -> bool:
+        """A fault that has shown since a fetch may have begun before it."""
+        limits = self._load.endpoints[endpoint_index].limits
+        has_fault = limits.has_omitted_logs or limits.truncation_count or limits.admission.findings
+        return not has_fault and endpoint_index not in self._refuted_indexes
+
+    def _list_confirmed_fetches(self, reader_index: int, evidence: list[SetAssurance]) -> list[SetAssurance]:
+        reader, assurance = self.rechecks[reader_index], self._state.assurance
+        return [
+            fetch
+            for index, item in enumerate(self.rechecks)
+            if index != reader_index and self._counts_fetches(index) and not self._is_overruled(reader)
+            for confirmation in evidence
+            if reader.name in confirmation.passes
+            for fetch in list_confirmed_fetches(assurance, confirmation, self._fetch_marks[index], item.name)
+        ]
+
+    def _collect_delegated_blocks(self, own_pass: Pass) -> Coverage:
+        """Return the blocks that the endpoint has fetched, and that another one's recheck is due to read."""
+        index = own_pass.endpoint_index
+        readers = [
+            (item.name, [self._get_pruned_blocks(item), *item.lacked_blocks, *item.deferred])
+            for item in (self.rechecks if own_pass in self.rechecks and self._counts_fetches(index) else ())
+            if item is not own_pass and not (item.is_stuck or item.is_silent or self._is_overruled(item))
+        ]
+        return collect_delegated_blocks(self._state.assurance, self._fetch_marks[index], readers)
 
     def _is_replaced(self, own_pass: Pass) -> bool:
         """Tell whether no range query of a recheck's endpoint works, and another endpoint has its blocks."""
@@ -377,10 +482,11 @@ class VerificationPlanner:
             and active.required_level < definition.required_level is AssuranceLevel.RECHECKED
         )
 
-    def _is_urgent(self, own_pass: Pass, definition: ChainDefinition, last_block: int) -> bool:
+    def _is_urgent(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
             return self._is_enabled(own_pass, definition)
         level = definition.required_level
+        last_block = (self._get_end_block if own_pass in self.rechecks else self.get_last_block)(definition)
         return self._awaits_all_blocks(own_pass, definition) or (
             level is _LEVELS[own_pass.method]
             and own_pass not in self.late_rechecks
@@ -396,6 +502,7 @@ class VerificationPlanner:
         mark: str,
         skipped: Iterable[BlockRange],
         skips_rechecked_blocks: bool = False,
+        delegated: Coverage | None = None,
     ) -> list[SourceCoverage]:
         reads_proven_blocks = self._rechecks_proven_blocks and any(
             item.name == mark for item in self.rechecks
@@ -403,7 +510,8 @@ class VerificationPlanner:
         marks = [mark] if reads_proven_blocks else [mark, PROVEN_MARK]
         marks = [mark, RECHECKED_MARK] if skips_rechecked_blocks else marks
         coverages = [self._state.assurance.get_coverage(name) for name in marks]
-        skipped_blocks = BlockSet(skipped)
+        coverages += [delegated] if delegated else []
+        skipped_blocks = skipped if isinstance(skipped, BlockSet) else BlockSet(skipped)
         # Compared and leased blocks alternate once for each task, and mostly alike for all sources.
         memos: defaultdict[object, BlockSet] = defaultdict(BlockSet)
         return [
@@ -424,40 +532,82 @@ class VerificationPlanner:
         is_check = own_pass.method is VerificationMethod.BLOCK_CHECK
         if not (is_urgent or self._is_due or (is_check and rate.is_configured and not load.has_other_work)):
             return 0
-        if own_pass.is_failing or not load.has_spare_rate:
+        if own_pass.is_failing:
             return 1
+        if not load.has_spare_rate:
+            return PACED_RECHECK_TASK_COUNT if is_urgent and not is_check else 1
         if is_check and not is_urgent:
             return min(load.worker_count, math.ceil(rate.rate / CALLS_PER_SECOND_PER_TASK))
         if not is_urgent:
             return min(load.worker_count, MAX_BACKGROUND_TASK_COUNT)
-        return load.worker_count * (URGENT_TASKS_PER_WORKER if is_check else 1)
+        if is_check:
+            return load.worker_count * URGENT_TASKS_PER_WORKER
+        return load.worker_count * math.ceil(RECHECK_TASKS_PER_WORKER / len(self.rechecks))
+
+    def _scan_blocks(self, own_pass: Pass, definition: ChainDefinition, is_urgent: bool) -> _Scan:
+        """An earlier scan only leaves out work that has appeared since, or repeats some that was done."""
+        state, key = self._state, (own_pass, definition is self._state.definition)
+        version = definition.version, is_urgent, state.coverage.removal_count, state.branch_epoch
+        if (scan := self._scans.get(key)) and scan.version == version and self._now < scan.expiry_time:
+            return scan
+        last_block, unsaved = self.get_last_block(definition), BlockSet()
+        # One proof is enough, and the blocks that a block check has left unproven need another attempt.
+        is_proof_required = is_urgent and own_pass.method is VerificationMethod.BLOCK_CHECK
+        same_passes = [item for item in self.passes if item.name == own_pass.name]
+        excluding_passes = self.block_checks if is_proof_required else same_passes
+        leased = self._iterate_leased_blocks(excluding_passes)
+        marked = state.assurance.collect_blocks(WRONG_MARK, definition.sources)
+        ranges = [self._get_pruned_blocks(own_pass), *leased, *marked]
+        if own_pass in self.late_rechecks:
+            ranges += self.rechecks[own_pass.endpoint_index].deferred
+            awaited_block = find_lowest_unclaimed(
+                self._list_timelines(definition, own_pass.name, ranges, True)
+            )
+            last_block = min(last_block, awaited_block - 1)
+        elif is_urgent and own_pass in self.rechecks:
+            # A task needs the children of all sources.
+            frontier = state.coverage.get_frontier(definition, get_child_source_mask(definition))
+            unsaved = state.coverage.find_missing_blocks(definition)
+            unsaved.add(min(frontier + 1, MAX_BLOCK), MAX_BLOCK)
+            unsaved.remove(0, last_block)
+            own_pass.growing_ranges = [
+                (first, last)
+                for first, last in own_pass.growing_ranges
+                if last > last_block and unsaved.overlaps(last + 1, last + 1)
+            ]
+            last_block = self._get_end_block(definition)
+        skipped = BlockSet([*ranges, *own_pass.deferred])
+        timelines = self._list_timelines(
+            definition,
+            PROVEN_MARK if is_proof_required else own_pass.name,
+            skipped,
+            own_pass in self.rechecks and not self._awaits_all_blocks(own_pass, definition),
+            self._collect_delegated_blocks(own_pass),
+        )
+        unread_block_count = count_unclaimed_blocks(timelines, last_block) if unsaved else MAX_BLOCK
+        for blocks in (*unsaved, *own_pass.growing_ranges) if unsaved else ():
+            skipped.add(*blocks)
+        expiry_time = self._get_expiry_time(max(len(self.leases), len(unsaved)))
+        self._scans[key] = _Scan(
+            timelines,
+            skipped,
+            excluding_passes,
+            unsaved,
+            last_block,
+            unread_block_count,
+            version,
+            expiry_time,
+        )
+        return self._scans[key]
 
     def _lease_comparison(self, own_pass: Pass, definition: ChainDefinition) -> VerificationTask | None:
-        last_block = self.get_last_block(definition)
-        is_urgent = self._is_urgent(own_pass, definition, last_block)
+        is_urgent = self._is_urgent(own_pass, definition)
         if not (is_urgent or self._is_enabled(own_pass, definition)):
             return None
         if own_pass.task_count >= self._get_max_task_count(own_pass, is_urgent):
             return None
-        # One proof is enough, and the blocks that a block check has left unproven need another attempt.
-        is_proof_required = is_urgent and own_pass.method is VerificationMethod.BLOCK_CHECK
-        same_passes = [item for item in self.passes if item.name == own_pass.name]
-        leased = self._iterate_leased_blocks(self.block_checks if is_proof_required else same_passes)
-        marked = self._state.assurance.collect_blocks(WRONG_MARK, definition.sources)
-        skipped = [self._get_pruned_blocks(own_pass), *leased, *marked]
-        if own_pass in self.late_rechecks:
-            skipped += self.rechecks[own_pass.endpoint_index].deferred
-            awaited_block = find_lowest_unclaimed(
-                self._list_timelines(definition, own_pass.name, skipped, True)
-            )
-            last_block = min(last_block, awaited_block - 1)
-        timelines = self._list_timelines(
-            definition,
-            PROVEN_MARK if is_proof_required else own_pass.name,
-            [*skipped, *own_pass.deferred],
-            own_pass in self.rechecks and not self._awaits_all_blocks(own_pass, definition),
-        )
-        first_block = find_lowest_unclaimed(timelines)
+        scan = self._scan_blocks(own_pass, definition, is_urgent)
+        first_block, last_block = find_lowest_unclaimed(scan.timelines), scan.last_block
         if first_block > min(last_block, own_pass.tail[0]) or is_urgent:
             own_pass.resume_deferred_blocks(self._now, is_urgent)
         interval = URGENT_TAIL_INTERVAL_SECONDS if is_urgent else TAIL_INTERVAL_SECONDS
@@ -468,32 +618,58 @@ class VerificationPlanner:
             first_block > own_pass.tail[0] and self._now < own_pass.tail[1] + interval
         ):
             return None
-        if own_pass.method is VerificationMethod.RECHECK:
-            max_range = self._load.endpoints[own_pass.endpoint_index].limits.max_range
-            end_block = first_block + RANGES_PER_TASK * max_range - 1 if max_range else MAX_BLOCK
+        if is_recheck := own_pass.method is VerificationMethod.RECHECK:
+            if (gap := self._plan_recheck(own_pass, definition, scan)) is None:
+                return None
             options: dict[str, Any] = {"excess_rates": dict(own_pass.excess_rates)}
         else:
             first_block, end_block, options = self._plan_block_check(
-                own_pass, timelines, first_block, is_urgent
+                own_pass, scan.timelines, first_block, is_urgent
             )
             options["earliest_records"] = find_earliest_records(self._state, definition)
-        gap = find_gap(timelines, first_block, min(end_block, last_block))
+            gap = find_gap(scan.timelines, first_block, min(end_block, last_block))
         # Only a range query clears the failure of one, and after the backfill only the recheck sends any.
-        is_recheck = own_pass.method is VerificationMethod.RECHECK
         # The pool leaves out a last resort beside any other endpoint. `get_history_start` decides for those.
-        is_last_resort = self._load.endpoints[own_pass.endpoint_index].limits.admission.is_last_resort
+        limits = self._load.endpoints[own_pass.endpoint_index].limits
         while not (
-            (is_recheck and is_last_resort)
+            (is_recheck and limits.admission.is_last_resort)
             or own_pass.endpoint_index in self._list_endpoints(*gap[:2], includes_unhealthy=is_recheck)
         ):
             if gap.last_block <= gap.first_block:
-                own_pass.is_unavailable = True
+                own_pass.is_unavailable = gap.first_block <= self.get_last_block(definition)
                 return None
             gap = gap._replace(last_block=(gap.first_block + gap.last_block) // 2)
+        if is_recheck and (limits.has_rate_limit or len(self.leases) >= MAX_FREQUENT_REPORTERS):
+            options["report_seconds"] = RARE_REPORT_SECONDS
         lease = self._add_lease(definition, gap, own_pass, own_pass.endpoint_index, not is_urgent, **options)
         lease.is_tail = lease.task.last_block == last_block
         own_pass.task_count += 1
+        for other_scan in self._scans.values():
+            if own_pass in other_scan.excluding_passes:
+                other_scan.skipped.add(gap.first_block, lease.task.last_block)
+        scan.unread_block_count -= lease.task.last_block - gap.first_block + 1
         return lease.task
+
+    def _plan_recheck(self, own_pass: Pass, definition: ChainDefinition, scan: _Scan) -> Gap | None:
+        """Pass over the ranges that a fetch is still extending, since each task wastes calls at its end."""
+        limits = self._load.endpoints[own_pass.endpoint_index].limits
+        max_range, interval, block_limit = limits.max_range, TAIL_INTERVAL_SECONDS, MAX_BLOCK
+        if not limits.has_rate_limit:
+            # The tasks shrink with the work that is left, so that the workers end together.
+            block_limit = scan.unread_block_count // max(1, self._load.worker_count)
+            interval = URGENT_TAIL_INTERVAL_SECONDS
+        while (first_block := find_lowest_unclaimed(scan.timelines)) <= scan.last_block:
+            end_block = first_block + RANGES_PER_TASK * max_range - 1 if max_range else MAX_BLOCK
+            gap = find_gap(scan.timelines, first_block, min(end_block, scan.last_block))
+            last_block, _ = select_records(self._state, definition, gap, own_pass.task_row_count, block_limit)
+            if last_block == scan.last_block or not scan.unsaved.overlaps(last_block + 1, last_block + 1):
+                return gap._replace(last_block=last_block)
+            if last_block == self.get_last_block(definition) and self._now >= own_pass.prefix_time + interval:
+                own_pass.prefix_time = self._now
+                return gap
+            own_pass.growing_ranges.append((first_block, last_block))
+            scan.skipped.add(first_block, last_block)
+        return None
 
     def _lease_undecided(self, own_pass: Pass, definition: ChainDefinition) -> VerificationTask | None:
         """Only a proof raises the level of such blocks, so this does not depend on the block check's rate."""
@@ -542,18 +718,20 @@ class VerificationPlanner:
 
     def _lease_repair(self, definition: ChainDefinition) -> VerificationTask | None:
         """The tasks that find wrong blocks repair them. This is for those that have not got that far."""
-        if self._now < self.wrong_blocks.retry_time or any(
-            lease.wrong_blocks or lease.own_pass is None for lease in self.leases.values()
+        numbers = self.wrong_blocks.list_marked_blocks(definition, MAX_REPAIRED_BLOCKS)
+        if (
+            not numbers
+            or self._now < self.wrong_blocks.retry_time
+            or any(lease.wrong_blocks or lease.own_pass is None for lease in self.leases.values())
         ):
             return None
-        numbers = self.wrong_blocks.list_marked_blocks(definition, MAX_REPAIRED_BLOCKS)
-        saved_block = self._state.get_saved_block(definition) if numbers else None
+        saved_block = self._state.get_saved_block(definition)
         if saved_block is None or not (numbers := [number for number in numbers if number <= saved_block]):
             return None
         if not (indexes := self._list_settling_endpoints(numbers[0])):
             self.wrong_blocks.record_failure("no endpoint has it", self._now)
             return None
-        last_block, _ = select_records(self._state, definition, numbers[0], numbers[-1])
+        last_block, _ = select_records(self._state, definition, Gap(numbers[0], numbers[-1], 0, 0))
         known = self.wrong_blocks.get_settled_logs(definition.version, numbers[0], last_block)
         settled_logs = {number: known.get(number) for number in numbers if number <= last_block}
         gap = Gap(numbers[0], last_block, 0, 0)
@@ -590,7 +768,7 @@ class VerificationPlanner:
     ) -> VerificationLease:
         state, disputed = self._state, self.wrong_blocks.disputed_blocks
         row_limit = own_pass.task_row_count if own_pass else 0
-        last_block, records = select_records(state, definition, gap.first_block, gap.last_block, row_limit)
+        last_block, records = select_records(state, definition, gap, row_limit)
         indexes = sorted({endpoint_index, *self._list_settling_endpoints(gap.first_block)})
         # An unhealthy or trailing endpoint may have the blocks by now, and none is settled in its absence.
         indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, -1, True)})

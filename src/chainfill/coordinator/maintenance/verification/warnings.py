@@ -8,6 +8,7 @@ from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, RECHECKED_MA
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition, Endpoint
+from chainfill.protocol import VerificationMethod
 
 
 def explain_stall(
@@ -55,15 +56,24 @@ def _explain_unread_blocks(
     """Nothing tells whether the endpoint that the level has not awaited is the honest one."""
     rechecked_block = state.assurance.get_prefix_end(RECHECKED_MARK, definition.sources)
     last_block = planner.get_last_block(definition)
-    for item, late in zip(planner.rechecks, planner.late_rechecks, strict=True) if len(endpoints) > 1 else ():
+    names = [name for name in state.assurance.list_passes() if name.startswith(VerificationMethod.RECHECK)]
+    for item, late in zip(planner.rechecks, planner.late_rechecks, strict=True):
         if (number := planner.find_uncompared_block(item, definition)) > min(rechecked_block, last_block):
+            continue
+        # The endpoint that has read the block may have been removed.
+        marks = (
+            state.assurance.collect_blocks(name, definition.sources) for name in names if name != item.name
+        )
+        has_other_read = any(blocks.overlaps(number, number) for blocks in marks)
+        if len(endpoints) == 1 and not (
+            has_other_read and definition.required_level is AssuranceLevel.RECHECKED
+        ):
             continue
         label = endpoints[item.endpoint_index].label
         warning = f"rechecked_block rests on the other endpoints from block {number} on, since {label}"
         if item.is_silent or item.lacked_blocks or late.deferred:
             return f"{warning} is unavailable or lacks it, and has not read it yet"
-        marks = (state.assurance.collect_blocks(other.name, definition.sources) for other in planner.rechecks)
-        if not late.has_caught_up and any(blocks.overlaps(number, number) for blocks in marks):
+        if has_other_read and number <= late.history_end:
             return f"{warning} has not read it yet"
     for item in planner.list_slow_rechecks() if rechecked_block < last_block else ():
         return (

@@ -30,7 +30,6 @@ from chainfill.worker.tasks.verification.recheck import Recheck
 from chainfill.worker.tasks.verification.settler import EARLIER_READ, BlockSettler
 from chainfill.worker.tasks.verification.stored_rows import Partition, StoredRows
 
-URGENT_REPORT_SECONDS = 1.0
 BACKGROUND_REPORT_SECONDS = 5.0
 """Each report costs a call to each endpoint, with which the leader checks their network."""
 REPAIR_DELAY_SECONDS = 2.0
@@ -135,7 +134,7 @@ class VerificationRunner:
 
     async def _report_progress(self, comparison: asyncio.Task[None]) -> None:
         """Return once `comparison` has ended, or shortly after it has found a fault."""
-        interval = BACKGROUND_REPORT_SECONDS if self.task.is_background else URGENT_REPORT_SECONDS
+        interval = BACKGROUND_REPORT_SECONDS if self.task.is_background else self.task.report_seconds
         fault = asyncio.create_task(self._findings.has_fault.wait())
         try:
             while not (comparison.done() or fault.done()):
