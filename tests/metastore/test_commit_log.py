@@ -145,6 +145,17 @@ async def test_followers_stay_consistent_during_checkpoints(log, leadership, oth
     await asyncio.wait_for(asyncio.gather(write(), follow(False), follow(True)), 60)
 
 
+@pytest.mark.parametrize(
+    "size", [0, 1000, MIN_COMPRESSED_BYTES - 1, MIN_COMPRESSED_BYTES + 3 * PART_BYTES + 1]
+)
+async def test_checkpoint_in_chunks_equals_their_concatenation(log, leadership, size):
+    payload = random.Random(size).randbytes(size)
+    chunks = (payload[offset : offset + 777] for offset in range(0, size, 777))
+    await append_entries(log, leadership, 1, 12)
+    assert await log.write_checkpoint(leadership, 10, chunks) == size
+    assert await log.read(0) == LogTail(payload, 10, list_entries(11, 12))
+
+
 async def test_large_checkpoint_is_compressed_in_the_store_but_not_in_a_backup(log, leadership, store):
     payload = bytes(MIN_COMPRESSED_BYTES)
     await append_entries(log, leadership, 1, 12)

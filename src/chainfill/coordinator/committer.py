@@ -165,11 +165,12 @@ class Committer:
         while True:
             await asyncio.sleep(1)
             if self._log_bytes >= interval_bytes:
-                payload = self._state.encode_checkpoint()
-                inline_bytes = self._state.inline_bytes
-                stored_bytes = inline_bytes + (len(payload) - inline_bytes) // COMPRESSION_RATIO
-                self._log_bytes, interval_bytes = 0, max(MIN_CHECKPOINT_INTERVAL_BYTES, stored_bytes)
+                chunks, inline_bytes = self._state.encode_checkpoint_chunks(), self._state.inline_bytes
+                self._log_bytes = 0
                 try:
-                    await self._log.write_checkpoint(self.leadership, self._state.sequence, payload)
+                    size = await self._log.write_checkpoint(self.leadership, self._state.sequence, chunks)
                 except MetadataUnavailableError as error:
                     logger.warning("Cannot write a checkpoint: %s", error)
+                else:
+                    stored_bytes = inline_bytes + (size - inline_bytes) // COMPRESSION_RATIO
+                    interval_bytes = max(MIN_CHECKPOINT_INTERVAL_BYTES, stored_bytes)

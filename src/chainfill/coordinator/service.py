@@ -57,6 +57,8 @@ GC_THRESHOLD = 20_000
 SWITCH_INTERVAL_SECONDS = 0.0005
 """While a thread plans the copies of a large store, the event loop waits this long after each TLS call."""
 TRIM_INTERVAL_SECONDS = 2.0
+TRIM_RESIDENT_BYTES = 256 << 20
+"""Each new connection's TLS buffer of 256 KiB would keep the free pages that it is allocated on resident."""
 CONNECTIONS_PER_COLLECTION = 400
 RETRY_SECONDS = 0.2
 RESTART_DELAY_SECONDS = 0.5
@@ -165,7 +167,7 @@ class Coordinator:
 
     async def _free_memory(self) -> None:
         """Closed connections keep buffers in reference cycles, and checkpoints leave gaps in the heap."""
-        heap = Heap()
+        heap = Heap(TRIM_RESIDENT_BYTES)
         while True:
             await asyncio.sleep(TRIM_INTERVAL_SECONDS)
             if self._connection_count >= CONNECTIONS_PER_COLLECTION:

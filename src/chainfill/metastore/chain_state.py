@@ -18,8 +18,8 @@ Rules:
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import product
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, product
 from operator import attrgetter
 
 import msgspec
@@ -103,6 +103,8 @@ from chainfill.model.config.parts import divide_sources
 RETAINED_ROLLBACKS = 4096
 RETAINED_DEFINITIONS = 16
 
+_PAIR_TAG, _ARRAY_TAG = b"\x92", b"\xdd"
+"""MessagePack's arrays with 2 items, and with a 32-bit length."""
 _get_first_block = attrgetter("first_block")
 _record_decoder = msgspec.msgpack.Decoder(ManifestEntry)
 
@@ -785,10 +787,14 @@ class ChainState:
         self.rollbacks = tuple(entries)
 
     def encode_checkpoint(self) -> bytes:
+        return b"".join(self.encode_checkpoint_chunks())
+
+    def encode_checkpoint_chunks(self) -> Iterator[bytes]:
+        """The chunks have the state as of this call. Records are frozen, so a thread may encode them."""
         fields = _Checkpoint(**{name: getattr(self, name) for name in _Checkpoint.__struct_fields__})
-        return msgspec.msgpack.encode(
-            (fields, [record for partition in self.partitions.values() for record in partition])
-        )
+        records = [record for partition in self.partitions.values() for record in partition]
+        header = _PAIR_TAG + msgspec.msgpack.encode(fields) + _ARRAY_TAG + len(records).to_bytes(4)
+        return chain([header], map(msgspec.msgpack.encode, records))
 
     @classmethod
     def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":

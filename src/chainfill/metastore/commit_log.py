@@ -6,6 +6,8 @@ entry proves that the reader is up to date. All values but `head` have a checksu
 """
 
 import asyncio
+import io
+import itertools
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -50,6 +52,27 @@ class _Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def _encode_head(sequence: int) -> bytes | None:
     return str(sequence).encode() if sequence else None
+
+
+def _join_chunks(chunks: Iterator[bytes], min_size: int) -> bytes:
+    """Consume `chunks` until the result has `min_size` bytes, or to their end."""
+    output = io.BytesIO()
+    for chunk in chunks:
+        output.write(chunk)
+        if output.tell() >= min_size:
+            break
+    return output.getvalue()
+
+
+def _compress_chunks(chunks: Iterator[bytes]) -> tuple[bytes, int]:
+    """Return their compressed form if that is smaller, or else their concatenation, and their total size."""
+    compressor, output, size = zlib.compressobj(1), io.BytesIO(), 0
+    while block := _join_chunks(chunks, PART_BYTES):
+        output.write(compressor.compress(block))
+        size += len(block)
+    output.write(compressor.flush())
+    compressed = output.getvalue()
+    return compressed if len(compressed) < size else zlib.decompress(compressed), size
 
 
 def add_log_checksums(items: Mapping[str, bytes]) -> dict[str, bytes]:
@@ -131,15 +154,21 @@ class CommitLog:
             self._head_key, lambda head: int(head) > after_sequence, timeout
         )
 
-    async def write_checkpoint(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
-        """Store `payload` as the state after the committed entry `sequence`, and truncate the log."""
+    async def write_checkpoint(
+        self, leadership: Leadership, sequence: int, payload: bytes | Iterator[bytes]
+    ) -> int:
+        """Store `payload` as the state after the committed entry `sequence`, and truncate the log.
+
+        Return its uncompressed size, or 0 if a later checkpoint exists.
+        """
         previous = await self._store.get(self._manifest_key)
         if previous is not None and self._decode_manifest(previous).sequence >= sequence:
-            return
-        stored = payload
-        if len(payload) >= MIN_COMPRESSED_BYTES:
-            stored = min(payload, await asyncio.to_thread(zlib.compress, payload, 1), key=len)
-        manifest, parts = self._split_checkpoint(sequence, leadership.term, stored, stored is not payload)
+            return 0
+        chunks = iter([payload]) if isinstance(payload, bytes) else payload
+        stored = _join_chunks(chunks, MIN_COMPRESSED_BYTES)
+        if (size := len(stored)) >= MIN_COMPRESSED_BYTES:
+            stored, size = await asyncio.to_thread(_compress_chunks, itertools.chain([stored], chunks))
+        manifest, parts = self._split_checkpoint(sequence, leadership.term, stored, len(stored) < size)
         # The manifest condition keeps a delayed write from restoring what a later checkpoint deleted.
         conditions = {self._manifest_key: previous}
         for key, part in parts:
@@ -151,6 +180,7 @@ class CommitLog:
         ]
         puts = {self._manifest_key: msgspec.json.encode(manifest)}
         await self._write(leadership, conditions, puts, self._manifest_key, obsolete_ranges)
+        return size
 
     async def export_items(self) -> dict[str, bytes]:
         """Return the store items of the log. The store must not change meanwhile: see `open_snapshot`."""

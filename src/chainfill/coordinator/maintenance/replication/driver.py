@@ -5,7 +5,6 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import partial
 
 import msgspec
 
@@ -180,16 +179,24 @@ class ReplicationDriver:
                 lambda: [SetReplication(copy_count, registered_ids), SetReplication(copy_count, disk_ids)]
             )
 
+    async def _get_inventory(self, node: StorageNode) -> Inventory:
+        """Its keys share the catalog's strings, since all inventories are in memory at once."""
+        inventory, blobs = (
+            await self._objects.client.get_inventory(node, self._chain_key),
+            self._catalog.blobs,
+        )
+        keys = frozenset(blobs[key].key if key in blobs else key for key in inventory.keys)
+        return Inventory(inventory.status, inventory.version, keys)
+
     async def _take_inventories(self, is_paced: bool) -> ClusterView:
         def is_sufficient(answered: Collection[StorageNode]) -> bool:
             # Each round of a repair would otherwise wait out the timeout of the node that it replaces.
             return self._copied_count > 0 and self._given_up_nodes.union(answered).issuperset(nodes)
 
         nodes = self._nodes
-        get_inventory = partial(self._objects.client.get_inventory, prefix=self._chain_key)
         # The interval between two rounds is no evidence against a node that answered in the first.
         self._answer_times |= dict.fromkeys(self._answered_ids, time.monotonic())
-        send_request = stagger_requests(get_inventory) if is_paced else get_inventory
+        send_request = stagger_requests(self._get_inventory) if is_paced else self._get_inventory
         inventories, _ = await ask_nodes(nodes, send_request, is_sufficient, STATUS_GRACE_SECONDS)
         self._answered_ids = {node.disk_id for node in inventories}
         now = time.monotonic()
