@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import functools
 import logging
 import os
 import re
@@ -43,6 +44,13 @@ def format_version(version: Version) -> str:
 
 def read_version(program: Path) -> Version | None:
     """Return None for a build that prints only a commit hash."""
+    status = program.stat()
+    return _run_version_command(program, (status.st_ino, status.st_size, status.st_ctime_ns))
+
+
+@functools.cache
+def _run_version_command(program: Path, _file_identity: tuple[int, int, int]) -> Version | None:
+    """A member's start asks six times, and each run takes 20 ms."""
     output = subprocess.run([program, "--version"], capture_output=True, text=True).stdout
     return parse_version(output.partition("\n")[0])
 
