@@ -149,7 +149,7 @@ async def test_followers_stay_consistent_during_checkpoints(log, leadership, oth
     "size", [0, 1000, MIN_COMPRESSED_BYTES - 1, MIN_COMPRESSED_BYTES + 3 * PART_BYTES + 1]
 )
 async def test_checkpoint_in_chunks_equals_their_concatenation(log, leadership, size):
-    payload = random.Random(size).randbytes(size)
+    payload = random.Random(size).randbytes(size).hex().encode()[:size]
     chunks = (payload[offset : offset + 777] for offset in range(0, size, 777))
     await append_entries(log, leadership, 1, 12)
     assert await log.write_checkpoint(leadership, 10, chunks) == size
