@@ -74,6 +74,13 @@ class Cluster:
 
         planner.lease_task = lease_once
 
+    def run_until(self, predicate):
+        deadline = self.loop.time() + 90
+        while not predicate():
+            assert self.loop.time() < deadline
+            self.leader.chain.scheduler.repairs.now = self.loop.time()
+            self.loop.run_for(0.5)
+
     def request_repair(self):
         self.leader.repairs.start_request(RepairRequest(KEY, None, 5, 5))
 
@@ -139,6 +146,27 @@ def test_consecutive_verification_tasks_use_one_worker_which_is_then_released(cl
     assert channel.list_messages(ReleaseChain) == [ReleaseChain(KEY)]
 
 
+@pytest.mark.parametrize("assignment_type", [AssignTask, AssignVerification])
+def test_failed_task_is_repeated_by_another_worker(cluster, assignment_type):
+    def list_assignments():
+        return [
+            (item, message) for item in cluster.channels for message in item.list_messages(assignment_type)
+        ]
+
+    if assignment_type is AssignTask:
+        cluster.request_repair()
+    failed_channels = []
+    for _ in range(3):
+        if assignment_type is AssignVerification:
+            cluster.allow_verification_task()
+        cluster.run_until(list_assignments)
+        [(channel, message), *_] = list_assignments()
+        assert channel not in failed_channels
+        failed_channels.append(channel)
+        channel.sent_messages.clear()
+        channel.frames.put_nowait([TaskFinished(message.task.id, "a fault of this worker")])
+
+
 def test_worker_is_not_released_while_it_has_a_task_or_holds_the_chain(cluster):
     cluster.request_repair()
     cluster.channels[-1].frames.put_nowait([Heartbeat(0, None, held_chains=frozenset([KEY]))])
@@ -166,8 +194,7 @@ def test_join_that_crosses_a_release_is_ignored(cluster):
 def test_task_moves_from_a_worker_that_does_not_join(cluster):
     cluster.refusing_channels.add(cluster.channels[0])
     cluster.allow_verification_task()
-    while not cluster.list_touched_channels():
-        cluster.loop.run_for(1)
+    cluster.run_until(cluster.list_touched_channels)
     cluster.allow_verification_task()
     cluster.loop.run_for(chain_workers.JOIN_TIMEOUT_SECONDS + 6)
 

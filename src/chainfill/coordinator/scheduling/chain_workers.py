@@ -5,6 +5,7 @@ So what a chain costs its leader grows with its tasks, and not with the cluster.
 
 import heapq
 import itertools
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -23,6 +24,8 @@ RETENTION_SECONDS = 30.0
 MAX_CHILD_RECORDS_PER_TICK = 10_000
 """A worker's first task comes with all child records below it, and hundreds of workers can start at once."""
 
+_BEST_RANK = (0, -math.inf)
+
 SendTask = Callable[[], int | None]
 """Sends a task unless it has ended meanwhile. It may return the number of child records sent with it."""
 
@@ -35,6 +38,8 @@ class _Member:
     """None once it has joined."""
     is_overdue: bool = False
     """It has missed `join_deadline`, and gets no task until it joins."""
+    failure_time: float = -math.inf
+    """Of its last failed task. Among equally loaded workers it then comes last, since it may be the cause."""
     deferred_tasks: list[SendTask] = field(default_factory=list)
 
 
@@ -49,7 +54,7 @@ class ChainWorkers:
         self._chain_key = offer.chain
         self._due_tasks: deque[tuple[WorkerSession, SendTask]] = deque()
         """The deferred tasks of the members that have joined."""
-        self._idle_heap: list[tuple[int, int, WorkerSession]] = []
+        self._idle_heap: list[tuple[tuple[int, float], int, WorkerSession]] = []
         """The members with a free slot, least loaded first. Entries may be outdated."""
         self._idle_members: set[WorkerSession] = set()
         self._heap_order = itertools.count()
@@ -75,6 +80,9 @@ class ChainWorkers:
         self._due_tasks += ((session, send) for send in member.deferred_tasks)
         member.join_deadline, member.is_overdue, member.deferred_tasks = None, False, []
         self.add_idle_member(session)
+
+    def record_failure(self, session: WorkerSession) -> None:
+        self.members[session].failure_time = time.monotonic()
 
     def remove_member(self, session: WorkerSession) -> None:
         del self.members[session]
@@ -126,23 +134,27 @@ class ChainWorkers:
         return not (session.node in self.unreachable_nodes or (member is not None and member.is_overdue))
 
     def find_session(self, is_suitable: Callable[[WorkerSession], bool]) -> WorkerSession | None:
-        """Return the suitable worker with the fewest tasks. Among equal ones a member wins."""
+        """Return the suitable worker with the fewest tasks. At a tie, a member without a failure wins."""
         sessions = (
             item for item in self.pool.iterate_sessions() if is_suitable(item) and self.is_usable(item)
         )
-        if (best := next(sessions, None)) is None or best in self.members:
+        if (best := next(sessions, None)) is None or (best in self.members and not self._has_failed(best)):
             return best
-        members = (item for item in self.members if item.task_count <= best.task_count)
+        members = (
+            item for item in self.members if item.task_count <= best.task_count and not self._has_failed(item)
+        )
         return next((item for item in members if is_suitable(item) and self.is_usable(item)), best)
 
     def find_idle_session(self) -> WorkerSession | None:
         """Like `find_session` for a worker with a free slot. It takes constant time in a large backfill."""
         member = self._find_idle_member()
-        if len(self.members) == len(self.pool) or (member is not None and not member.task_chains):
+        if len(self.members) == len(self.pool) or (
+            member is not None and self._get_rank(member) == _BEST_RANK
+        ):
             return member
         others = (item for item in self.pool.iterate_sessions() if item not in self.members)
         other = next(filter(self._has_idle_slot, others), None)
-        if member is None or (other is not None and len(other.task_chains) < len(member.task_chains)):
+        if member is None or (other is not None and self._get_rank(other) < self._get_rank(member)):
             return other
         return member
 
@@ -159,21 +171,28 @@ class ChainWorkers:
 
     def add_idle_member(self, session: WorkerSession) -> None:
         self._idle_members.add(session)
-        heapq.heappush(self._idle_heap, (len(session.task_chains), next(self._heap_order), session))
+        heapq.heappush(self._idle_heap, (self._get_rank(session), next(self._heap_order), session))
 
     def rebuild_idle_members(self) -> None:
         self._idle_heap, self._idle_members = [], set()
         for session in filter(self._has_idle_slot, self.members):
             self.add_idle_member(session)
 
+    def _has_failed(self, session: WorkerSession) -> bool:
+        return self.members[session].failure_time > -math.inf
+
+    def _get_rank(self, session: WorkerSession) -> tuple[int, float]:
+        member = self.members.get(session)
+        return len(session.task_chains), -math.inf if member is None else member.failure_time
+
     def _has_idle_slot(self, session: WorkerSession) -> bool:
         return session.count_idle_slots(self._chain_key) > 0 and self.is_usable(session)
 
     def _find_idle_member(self) -> WorkerSession | None:
         while self._idle_heap:
-            task_count, _, session = self._idle_heap[0]
+            rank, _, session = self._idle_heap[0]
             is_idle = session in self.members and self._has_idle_slot(session)
-            if is_idle and task_count >= len(session.task_chains):
+            if is_idle and rank >= self._get_rank(session):
                 return session
             heapq.heappop(self._idle_heap)
             self._idle_members.discard(session)

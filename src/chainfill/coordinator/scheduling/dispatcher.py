@@ -373,8 +373,11 @@ class Dispatcher:
                 if error is not None:
                     logger.warning("A task of worker %s failed: %s", session.name, error)
                     chain.record_task_failure(task_id, error)
+                    served.workers.record_failure(session)
                 assigner.release_task(task_id, is_finished=error is None)
             case TaskFinished(task_id, error):
+                if error is not None:
+                    served.workers.record_failure(session)
                 served.verifier.release_task(task_id, error)
             case VerificationReport(task_id=task_id) if task_id in session.verification_chains:
                 chain.verification.submit_report(message, partial(_send_commit_result, session, message.id))
