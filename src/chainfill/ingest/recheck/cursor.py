@@ -40,6 +40,8 @@ BLOCK_ATTEMPTS = 3
 MIN_FULL_LOG_COUNT = 100
 MAX_SHARING_QUERIES = 15
 """Of those that share one upper check."""
+MARGIN_BLOCK_COUNT = 6
+"""The expected number of blocks with logs in the margin above a task."""
 REPEATED_LOG_SHARE = 0.8
 """Of the stored logs of a refused query with at least `MIN_FULL_LOG_COUNT`, which its repetition keeps."""
 
@@ -143,6 +145,19 @@ class RecheckCursor:
     def is_anchored(self, query: BlockRange) -> bool:
         """Whether a stored log shows if the endpoint has answered for all blocks of `query`."""
         return self._count_logs(query[1], query[1]) > 0
+
+    def choose_margin(self, query: BlockRange, limits: EndpointLimits) -> int:
+        """Return how many blocks above the task's last `query` very probably have a log, or else 0."""
+        if query[1] < self._blocks[1]:
+            return 0
+        blocks = np.unique(self.log_blocks[-MIN_FULL_LOG_COUNT:])[-2 * MARGIN_BLOCK_COUNT :]
+        if len(blocks) < 2 * MARGIN_BLOCK_COUNT:
+            return 0
+        margin = (query[1] - blocks.item(0)) // 2 + 1
+        if query[1] - blocks.item(-1) > margin // 2:
+            return 0  # The logs have stopped.
+        log_count = self._predict_count(*query) + self._predict_count(blocks.item(0), query[1])
+        return margin if log_count < limits.max_results else 0
 
     def return_query(self, query: BlockRange) -> None:
         """The query was not answered, for a reason that has nothing to do with its blocks."""

@@ -1,13 +1,15 @@
 """Sends the range queries of a recheck, with evidence that the endpoint has their blocks.
 
 A response shows that only through its last log. For the empty blocks after it, the same request has an upper
-check: a query for a later known log, or else for the latest header. The responses count only if it passes.
+check: a later query that ends at a stored log, a query for a later known log, or else for the latest header.
+The responses count only if it passes.
 A balancer may split a request, so beside a backend that is known to lag, the request must pass several times.
 """
 
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 from chainfill.ingest.admission.ranges import examine_response
@@ -25,6 +27,7 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
+from chainfill.rpc.validation import drop_unrequested_logs, may_equal_cap
 from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 30.0
@@ -73,12 +76,44 @@ class RangeReader:
                 break
         return result
 
+    async def read_extended_range(
+        self, log_filter: LogFilter, query: BlockRange, margin: int
+    ) -> CallResult | None:
+        """A log in the `margin` blocks above `query` is the evidence. Return None if there is none.
+
+        The result has only the logs of `query`. Raises `RefusedFilterError`.
+        """
+        limits, (first_block, last_block) = self.limits, query
+        blocks = limits.admission.workaround.clip_range(
+            range(first_block, last_block + margin + 1), first_block
+        )
+        if (
+            blocks.stop <= last_block + margin
+            or blocks[-1] > limits.lowest_head
+            or len(blocks) > (limits.max_range or math.inf)
+            or not self._accepts_own_evidence(blocks[-1])
+        ):
+            return None
+        [result] = (await self._send_hedged(log_filter, [(first_block, blocks[-1])], None)).results
+        if (
+            result.logs is None
+            or may_equal_cap(result.raw_log_count, self.limits)
+            or not drop_unrequested_logs(result.logs, log_filter, last_block, blocks[-1])
+        ):
+            return None
+        return replace(result, logs=result.logs.take(result.logs.block_number <= last_block))
+
     async def read_ranges(
-        self, log_filter: LogFilter, queries: Sequence[BlockRange], later_logs: Sequence[ReferenceLog]
+        self,
+        log_filter: LogFilter,
+        queries: Sequence[BlockRange],
+        later_logs: Sequence[ReferenceLog],
+        anchored_queries: Collection[BlockRange] = (),
     ) -> list[CallResult]:
         """Return the fullest response to each of the first `queries`, or its failure.
 
-        `later_logs` are stored at or above their blocks. Raises `RefusedFilterError` and `MissingRangeError`.
+        `later_logs` are stored at or above their blocks, and `anchored_queries` end at a stored log.
+        Raises `RefusedFilterError` and `MissingRangeError`.
         """
         last_block, failure_count = max(last for _, last in queries), 0
         best: dict[BlockRange, CallResult] = {}
@@ -87,7 +122,12 @@ class RangeReader:
         pending = list(queries)
         while pending:
             targets = self._list_targets(last_block, later_logs)
-            exchange = await self._send_hedged(log_filter, pending, targets[failure_count % len(targets)])
+            exchange = await self._send_hedged(
+                log_filter,
+                pending,
+                targets[failure_count % len(targets)],
+                anchored_queries if not best and self._accepts_own_evidence(last_block) else (),
+            )
             queries = queries if best else queries[: len(exchange.results)]
             ended = set()
             for query, result in zip(pending, exchange.results, strict=False):
@@ -121,9 +161,16 @@ class RangeReader:
         """Return whether admission finds a persistent cause why `query` lacks the `known` logs."""
         return await examine_response(self._client, query, known)
 
-    def _count_required_passes(self, last_block: int) -> int:
+    def _is_fault_known(self, last_block: int) -> bool:
         limits = self.limits
-        if not (self._failed_count or limits.has_omitted_logs or last_block > limits.lowest_head > 0):
+        return bool(self._failed_count) or limits.has_omitted_logs or last_block > limits.lowest_head > 0
+
+    def _accepts_own_evidence(self, last_block: int) -> bool:
+        """An endpoint that sends unrequested logs may add those of a range's last block to a cut response."""
+        return not (self._is_fault_known(last_block) or self.limits.has_sent_unrequested_logs)
+
+    def _count_required_passes(self, last_block: int) -> int:
+        if not self._is_fault_known(last_block):
             return 1
         share = (self._failed_count + 1) / (self._check_count + 2)
         return min(math.ceil(math.log(CLEAN_RISK) / math.log(share)), MAX_PASS_COUNT)
@@ -138,8 +185,13 @@ class RangeReader:
         ] or [last_block]
 
     async def _send_hedged(
-        self, log_filter: LogFilter, queries: Sequence[BlockRange], target: ReferenceLog | int | None
+        self,
+        log_filter: LogFilter,
+        queries: Sequence[BlockRange],
+        target: ReferenceLog | int | None,
+        anchored_queries: Collection[BlockRange] = (),
     ) -> _Exchange:
+        """One of `anchored_queries` replaces the check for `target`, if the permit allows it."""
         attempts, exchanges, hedge_count = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS), [], 0
 
         async def make_attempt(is_hedge: bool) -> None:
@@ -150,11 +202,25 @@ class RangeReader:
             call_count = len(own_queries) + (target is not None)
             with await self._open_exchange(queries[0][0], call_count) as context:
                 attempts.set_hedge_delay(context.limits.hedge_delay)
+                own_queries = own_queries[: context.permit.call_count]
+                if stops := [stop for stop, item in enumerate(own_queries, 1) if item in anchored_queries]:
+                    exchanges.append(await self._send_anchored(context, log_filter, own_queries[: stops[-1]]))
+                    return
                 own_queries = own_queries[: max(1, context.permit.call_count - (target is not None))]
                 exchanges.append(await self._send_request(context, log_filter, own_queries, target))
 
         await attempts.run_until(lambda: bool(exchanges), make_attempt)
         return exchanges[0]
+
+    async def _send_anchored(
+        self, context: RequestContext, log_filter: LogFilter, queries: Sequence[BlockRange]
+    ) -> _Exchange:
+        """The last of `queries` ends at a stored log, and is sent first, as the check for the others."""
+        *earlier, anchored = queries
+        check, *results = (await self._send_request(context, log_filter, [anchored, *earlier], None)).results
+        # Its wider range may have another fault than a lag, so only a check of the log itself can fail.
+        has_log = check.logs and drop_unrequested_logs(check.logs, log_filter, anchored[1], anchored[1])
+        return _Exchange([*results, check], True if has_log else None)
 
     async def _send_request(
         self,

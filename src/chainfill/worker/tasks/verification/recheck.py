@@ -183,11 +183,16 @@ class Recheck:
     async def _read_ranges(self, stream: _Stream, queries: list[BlockRange]) -> list[CallResult]:
         if stream.cursor.is_anchored(queries[0]):
             return [await self._reader.read_anchored_range(stream.log_filter, queries[0])]
+        if (margin := stream.cursor.choose_margin(queries[0], self._limits)) and (
+            result := await self._reader.read_extended_range(stream.log_filter, queries[0], margin)
+        ):
+            return [result]
         later_blocks = self._log_blocks[self._log_blocks.searchsorted(max(last for _, last in queries)) :]
         numbers = sorted({*later_blocks[:1].tolist(), *later_blocks[-1:].tolist()})
         later_logs = [await self._read_reference_log(number) for number in numbers]
         try:
-            return await self._reader.read_ranges(stream.log_filter, queries, later_logs)
+            anchored = set(filter(stream.cursor.is_anchored, queries))
+            return await self._reader.read_ranges(stream.log_filter, queries, later_logs, anchored)
         except MissingRangeError as error:
             await self._findings.settle_blocks(dict.fromkeys(numbers, ()))  # The stored logs may be false.
             raise TaskError(str(error)) from error
