@@ -20,7 +20,7 @@ from tests.fixtures.create_store import query_derived_tables
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
-RELEASE_FIXTURES = "store_0_2_0", "store_format_5"
+RELEASE_FIXTURES = "store_0_2_0", "store_format_5", "store_format_6"
 """They also have assurance levels, derived data, cursors and a backup."""
 FIXTURE_NAMES = [*(f"store_format_{version}" for version in range(1, FORMAT_VERSION + 1)), "store_0_2_0"]
 

@@ -4,18 +4,23 @@ import random
 from bisect import bisect_left, bisect_right
 from typing import NamedTuple
 
+import numpy as np
 import pytest
 
+from chainfill.ingest.recheck.cursor import RecheckCursor
+from chainfill.ingest.recheck.excess import ExcessModel
 from chainfill.ingest.sources.get_logs.batch import CheckResult
 from chainfill.ingest.sources.get_logs.cap_check import HintHistory
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors, TopicClass
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds, TaskBounds
-from chainfill.ingest.sources.get_logs.range_response import RangeResponse
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
+from chainfill.metastore.coverage import BlockSet
 from chainfill.rpc.endpoints.findings import Admission, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.reference_logs import build_reference_log
+from chainfill.verification.comparison import LogHashes
 from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.model.logs.builders import Log, build_batch
 
@@ -28,6 +33,8 @@ class Run(NamedTuple):
     """Of the chain's logs."""
     lost_blocks: list[int]
     call_count: int
+    provisional_blocks: BlockSet
+    endpoint: "ShardedEndpoint"
 
 
 class ShardedEndpoint:
@@ -66,7 +73,7 @@ class ShardedEndpoint:
         return self._logs.slice(start, stop if self.draw_backend() else start)
 
 
-def run_cursor(seed, spacing, lag_share, boundaries):
+def run_cursor(seed, spacing, lag_share, boundaries, may_defer=False):
     """A cut response that is known to lack a log reveals the boundary, as its examination would."""
     generator = random.Random(seed)
     endpoint = ShardedEndpoint(generator, spacing, generator.choice(boundaries), lag_share)
@@ -74,6 +81,8 @@ def run_cursor(seed, spacing, lag_share, boundaries):
         [], errors := ForecastErrors(), FIRST_BLOCK, None, [TopicClass(None, 1.0)], 0.0
     )
     task = TaskBounds(0, lambda: LAST_BLOCK, HEAD_BLOCK, lambda _: 1 << 20, False, HintHistory())
+    provisional_blocks = BlockSet()
+    task = task._replace(provisional_blocks=provisional_blocks if may_defer else None)
     limits = {0: endpoint.build_limits(False, False)}
     has_omitted_logs = is_boundary_known = False
     cursor = FilterCursor(
@@ -106,7 +115,25 @@ def run_cursor(seed, spacing, lag_share, boundaries):
             served.update(cursor.take_logs(next_block, stop_block - 1).block_number.tolist())
             next_block = stop_block
     expected = {number for number in endpoint.blocks if FIRST_BLOCK <= number <= LAST_BLOCK}
-    return Run(endpoint.blocks, sorted(expected - served), endpoint.call_count)
+    return Run(endpoint.blocks, sorted(expected - served), endpoint.call_count, provisional_blocks, endpoint)
+
+
+def is_loss_unnoticed(run):
+    """Whether no query of the recheck returns a lost log, or lacks a stored one."""
+    stored = [number for number in run.endpoint.blocks if FIRST_BLOCK <= number <= LAST_BLOCK]
+    hashes = hash_blocks([number for number in stored if number not in run.lost_blocks])
+    cursor = RecheckCursor(hashes, hashes.block_number, (FIRST_BLOCK, LAST_BLOCK), ExcessModel(None))
+    limits = run.endpoint.build_limits(False, False)
+    while run.lost_blocks and cursor.next_block <= LAST_BLOCK:
+        query = cursor.take_query(limits)
+        fetched = hash_blocks(run.endpoint.get_logs(RangeQuery(*query)).block_number)
+        if any(cursor.record_response(query, fetched, 0, limits)) or not cursor.is_finished(query):
+            return False
+    return bool(run.lost_blocks)
+
+
+def hash_blocks(numbers):
+    return LogHashes(*[np.array(numbers, np.int64)] * 3)
 
 
 INNER_BOUNDARIES = range(FIRST_BLOCK + 1, LAST_BLOCK - MAX_RANGE)
@@ -133,4 +160,21 @@ def test_sparse_filter_loses_no_log_that_a_query_can_hold_together_with_the_next
 @mark_known_issue("Only a query that starts between the boundary and the log returns it")
 def test_isolated_log_behind_a_shard_boundary_is_found():
     runs = (run_cursor(seed, 600, 0, INNER_BOUNDARIES) for seed in range(100))
-    check_expected(not any(run.lost_blocks for run in runs), "a log is lost")
+    check_expected(not any(map(is_loss_unnoticed, runs)), "a log is lost")
+
+
+def test_first_read_that_defers_confirmations_reports_every_block_that_it_may_have_lost():
+    runs = [run_cursor(seed, 600, 0, INNER_BOUNDARIES, may_defer=True) for seed in range(100)]
+    full_runs = [run_cursor(seed, 600, 0, INNER_BOUNDARIES) for seed in range(100)]
+    assert any(run.provisional_blocks for run in runs)
+    for run, full_run in zip(runs, full_runs, strict=True):
+        assert not full_run.provisional_blocks
+        for number in set(run.lost_blocks) - set(full_run.lost_blocks):
+            assert run.provisional_blocks.overlaps(number, number)
+
+
+@pytest.mark.parametrize("spacing", [150, 600])
+def test_first_read_defers_nothing_beside_a_backend_that_often_lags(spacing):
+    for seed in range(20):
+        run = run_cursor(seed, spacing, 0.3, [HEAD_BLOCK + 1], may_defer=True)
+        assert not (run.lost_blocks or run.provisional_blocks), seed

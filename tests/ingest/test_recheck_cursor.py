@@ -70,7 +70,7 @@ def test_ranges_under_a_range_cap_have_other_boundaries():
 def test_query_ends_at_a_stored_log_unless_the_next_one_is_out_of_reach():
     logs = [(number, 0) for number in (100, 400, 1_300, 1_350, 4_000, 9_000)]
     queries, _ = run_cursor(logs, logs, limits=EndpointLimits(max_range=1_000))
-    ends = [400, 1_400, 2_400, 3_000, 4_000, 5_000, 6_000, 7_000, 8_000, 9_000, LAST_BLOCK]
+    ends = [400, 1_350, 2_000, 3_000, 4_000, 5_000, 6_000, 7_000, 8_000, 9_000, LAST_BLOCK]
     assert [last_block for _, last_block in queries] == ends
 
 
@@ -148,3 +148,22 @@ def test_gap_is_implausible_by_the_density_of_its_neighbours():
     gaps = find_implausible_gaps(np.array(dense + sparse), 0, 99_999)
     assert (300, 300) in [gap[1:] for gap in gaps]
     assert not [gap for gap in gaps if gap.first_block > 40_000]
+
+
+def test_queries_in_a_gap_start_at_the_round_numbers():
+    logs = [(number, 0) for number in (30, 9_990)]
+    queries, _ = run_cursor(logs, logs, limits=EndpointLimits(max_range=60))
+    starts = {first_block for first_block, _ in queries}
+    assert starts >= {*range(1_000, LAST_BLOCK, 1_000), *range(1_024, LAST_BLOCK, 1_024)}
+
+
+def test_only_the_last_query_of_a_dense_task_has_a_margin():
+    def choose_margin(numbers, query):
+        hashes = hash_logs([(number, 0) for number in numbers])
+        cursor = RecheckCursor(hashes, hashes.block_number, (0, LAST_BLOCK), ExcessModel(None))
+        return cursor.choose_margin(query, LIMITS)
+
+    assert 50 <= choose_margin(range(0, LAST_BLOCK, 10), (9_000, LAST_BLOCK)) <= 70
+    assert not choose_margin(range(0, LAST_BLOCK, 10), (9_000, LAST_BLOCK - 1))
+    assert not choose_margin(range(0, 9_500, 10), (9_000, LAST_BLOCK))
+    assert not choose_margin(range(0, LAST_BLOCK, 10), (5_000, LAST_BLOCK))

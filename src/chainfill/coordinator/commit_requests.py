@@ -11,6 +11,11 @@ def add_commit_request(entry: PendingEntry, request: CommitRequest) -> Rejection
         return None  # Sent again after a reconnection.
     if request.replaces:
         return add_operation(entry, Compact(request.record, request.replaces))
-    return add_operation(
-        entry, Append(request.record, request.context, level=request.level, origins=request.origins)
+    append = Append(
+        request.record,
+        request.context,
+        level=request.level,
+        origins=request.origins,
+        is_provisional=request.is_provisional,
     )
+    return add_operation(entry, append)

@@ -29,7 +29,7 @@ TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
 RENEWAL_TIMEOUT_SECONDS = 3.0
-FIRST_PROTOCOL_VERSIONS = {b"3": 3, b"4": 4, b"5": 6}
+FIRST_PROTOCOL_VERSIONS = {b"3": 3, b"4": 4, b"5": 6, b"6": 7}
 """By format version, the lowest protocol version whose leader can read that format."""
 
 

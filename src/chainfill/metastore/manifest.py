@@ -11,7 +11,7 @@ from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.derived import TransactionField
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """Each version reads all earlier ones. See docs/storage-format.md."""
 REORG_REASON = "reorg"
 """`Rollback.reason` for an ordinary reorg."""
@@ -327,6 +327,15 @@ class MarkWrongBlocks(Struct, frozen=True, array_like=True, tag=82):
     is_wrong: bool = True
 
 
+class MarkProvisionalBlocks(Struct, frozen=True, array_like=True, tag=83):
+    """The read of a new record has left confirmations to the recheck. Since format 6."""
+
+    kind: RecordKind
+    fingerprints: tuple[str, ...]
+    first_block: int
+    last_block: int
+
+
 class LinkEntry(Struct, frozen=True, array_like=True, tag=74):
     """Ends each entry of a leader. See `LogHistory`."""
 
@@ -585,6 +594,7 @@ Mutation = (
     | SetAssurance
     | ClearAssurance
     | MarkWrongBlocks
+    | MarkProvisionalBlocks
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication

@@ -35,6 +35,7 @@ from chainfill.metastore.manifest import (
     DropTimelines,
     FinalityMode,
     ManifestEntry,
+    MarkProvisionalBlocks,
     MarkWrongBlocks,
     Mutation,
     PrependBlocks,
@@ -163,6 +164,8 @@ class Append:
     level: AssuranceLevel = AssuranceLevel.FETCHED
     """At `FETCHED`, the second read of a head record is due."""
     origins: tuple[FetchOrigin, ...] = ()
+    is_provisional: bool = False
+    """See `PROVISIONAL_MARK`."""
 
 
 @dataclass(frozen=True)
@@ -457,6 +460,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
 
 def _assure_record(state: ChainState, append: Append) -> Sequence[Mutation]:
     record, fingerprints = append.record, tuple(filter(None, append.record.sources))
+    if append.is_provisional:
+        return [MarkProvisionalBlocks(record.kind, fingerprints, record.first_block, record.last_block)]
     if append.level is AssuranceLevel.FETCHED and not append.is_head:
         context = append.context
         return list_inherited_evidence(state, record, context.input_fingerprints, context.input_ids) + [

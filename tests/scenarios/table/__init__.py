@@ -13,6 +13,7 @@ from tests.scenarios.table import (
     old_forks,
     omissions,
     portal,
+    provisional_gaps,
     pruning,
     reported,
     second_read,
@@ -34,6 +35,7 @@ _MODULES = (
     old_forks,
     combined,
     portal,
+    provisional_gaps,
     argument_filters,
     false_logs,
 )

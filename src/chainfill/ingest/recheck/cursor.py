@@ -8,6 +8,8 @@ Rules:
 - A response may be cut at a shard boundary, or come from a backend that lags. So the blocks that one query
   can hold together with the next stored log are requested with it. Other empty blocks at the end of a query
   need evidence that the endpoint has them, which the caller provides.
+- Only a query that starts between a shard boundary and a log in such blocks returns that log. So under a
+  range cap they start at the round numbers, and else halfway between the first read's, if that is free.
 - A response that lacks stored logs is repeated in other ranges. Only a block that keeps lacking them when it
   is requested alone is a suspect. A block with a log that is not stored is a suspect at once.
 """
@@ -17,6 +19,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
+from itertools import count
 from typing import NamedTuple
 
 import numpy as np
@@ -42,6 +45,8 @@ MAX_SHARING_QUERIES = 15
 """Of those that share one upper check."""
 MARGIN_BLOCK_COUNT = 6
 """The expected number of blocks with logs in the margin above a task."""
+MIN_SHARD_RANGES = 16
+"""Queries start at the multiples of the first powers of 10 and of 2 that span this many ranges."""
 REPEATED_LOG_SHARE = 0.8
 """Of the stored logs of a refused query with at least `MIN_FULL_LOG_COUNT`, which its repetition keeps."""
 
@@ -105,7 +110,7 @@ class RecheckCursor:
         return find_renumbered_blocks(self._stored.slice_blocks(*query), fetched)
 
     def count_unfinished_logs(self) -> int:
-        return self._count_logs(self.next_block, MAX_BLOCK)
+        return self.count_logs(self.next_block, MAX_BLOCK)
 
     def estimate_excess_rate(self, limits: EndpointLimits) -> ExcessRate | None:
         """A filter that is refused again and again at its first use may well have too many other logs."""
@@ -125,7 +130,8 @@ class RecheckCursor:
             if first_block >= (workaround := limits.admission.workaround).first_block:
                 last_block = workaround.clip_range(blocks, first_block)[-1]
             last_block = self._choose_end(first_block, last_block, limits)
-            query = first_block, self._anchor_end(first_block, last_block, limits)
+            last_block = self._anchor_end(first_block, last_block, limits)
+            query = first_block, self._shift_end(first_block, last_block, limits)
         self._unsent.remove(*query)
         return query
 
@@ -136,7 +142,7 @@ class RecheckCursor:
             len(queries) < min(max_count, MAX_SHARING_QUERIES)
             and self._excess.has_measured
             and not self.is_anchored(queries[0])
-            and self._predict_count(*queries[-1]) < MIN_HIDDEN_CAP
+            and self.has_few_logs(queries[-1])
             and self.first_unsent_block <= max_block
         ):
             queries.append(self.take_query(limits))
@@ -144,7 +150,10 @@ class RecheckCursor:
 
     def is_anchored(self, query: BlockRange) -> bool:
         """Whether a stored log shows if the endpoint has answered for all blocks of `query`."""
-        return self._count_logs(query[1], query[1]) > 0
+        return self.count_logs(query[1], query[1]) > 0
+
+    def has_few_logs(self, query: BlockRange) -> bool:
+        return self._predict_count(*query) < MIN_HIDDEN_CAP
 
     def choose_margin(self, query: BlockRange, limits: EndpointLimits) -> int:
         """Return how many blocks above the task's last `query` very probably have a log, or else 0."""
@@ -197,7 +206,7 @@ class RecheckCursor:
         else:
             self._finished.add(*query)
         if self.is_finished(query) and self._probed_blocks.pop(first_block, None) is None:
-            stored_count = self._count_logs(*query)
+            stored_count = self.count_logs(*query)
             self._excess.record_response(
                 last_block - first_block + 1, stored_count, max(0, log_count - stored_count)
             )
@@ -232,12 +241,12 @@ class RecheckCursor:
         caps = limits.max_log_count, limits.truncation_count, self._hidden_cap
         return log_count >= MIN_HIDDEN_CAP and log_count in caps
 
-    def _count_logs(self, first_block: int, last_block: int) -> int:
+    def count_logs(self, first_block: int, last_block: int) -> int:
         start, stop = self.log_blocks.searchsorted((first_block, last_block + 1))
         return int(stop - start)
 
     def _predict_count(self, first_block: int, last_block: int) -> float:
-        log_count = self._count_logs(first_block, last_block)
+        log_count = self.count_logs(first_block, last_block)
         return log_count + self._excess.predict_count(last_block - first_block + 1, log_count)
 
     def _anchor_end(self, first_block: int, last_block: int, limits: EndpointLimits) -> int:
@@ -248,6 +257,25 @@ class RecheckCursor:
         width = min(limits.max_range or last_block - first_block + 1, self._max_width)
         end = max(self.log_blocks.item(index - 1) if index else -1, self.log_blocks.item(index) - int(width))
         return min(end, last_block) if end >= first_block else last_block
+
+    def _shift_end(self, first_block: int, last_block: int, limits: EndpointLimits) -> int:
+        """Lower `last_block`, so that the next query starts where a shard boundary is worth testing."""
+        if (width := limits.max_range) is None:
+            return last_block
+        index = int(self.log_blocks.searchsorted(last_block, "right"))
+        log_block = self.log_blocks.item(index - 1) if index else self._blocks[0] - 1
+        lowest_start, start = max(first_block, log_block) + 1, last_block + 1
+        for base in 10, 2:
+            step = next(base**power for power in count() if base**power >= MIN_SHARD_RANGES * width)
+            if lowest_start <= last_block // step * step < start:
+                start = last_block // step * step
+        if start > last_block and index < len(self.log_blocks) and last_block - first_block + 1 == width:
+            # The first read's queries start at the last log, or in the half range below its multiples.
+            spare_count = (start - self.log_blocks.item(index) - 1) % width
+            shift = (start - log_block - width // 2) % width
+            if shift <= width * 3 // 4:
+                start = max(lowest_start, start - min(shift, spare_count))
+        return start - 1
 
     def _choose_end(self, first_block: int, last_block: int, limits: EndpointLimits) -> int:
         predict_count = partial(self._predict_count, first_block)
@@ -270,7 +298,7 @@ class RecheckCursor:
             find_end(min(cap, limits.max_results), max_width),
             find_end(min(cap, MAX_RESULTS), min(max_width, limits.uncapped_range)),
         )
-        log_count = self._count_logs(first_block, end)
+        log_count = self.count_logs(first_block, end)
         if self._may_be_cap(log_count, limits):
             return find_end(log_count, end - first_block + 1)
         if (first_block, end) == self._blocks and log_count >= MIN_HIDDEN_CAP:

@@ -18,9 +18,11 @@ def explain_stall(
     if reason := planner.wrong_blocks.get_stall_reason():
         return reason
     for definition in state.definitions:
-        if (level := definition.required_level) and (
+        if (level := state.get_awaited_level(definition)) and (
             cause := _explain_missing_level(state, planner, endpoints, definition, level)
         ):
+            if level > definition.required_level:
+                return f"{cause}, which its first read relies on. Add an endpoint that has it to rpc_urls"
             return (
                 f'{cause}. Add an endpoint that can verify it to rpc_urls, or lower required_assurance from "'
                 f'{level.name.lower()}"'

@@ -20,6 +20,7 @@ from chainfill.ingest.recheck.filter_choice import (
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import get_parent_mask
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.calls import CallResult
@@ -96,6 +97,8 @@ class Recheck:
         self._reference_logs: dict[int, ReferenceLog] = {}
         self._unconfirmed_blocks: set[int] = set()
         """Those that its queries lack. They count as progress only once it has confirmed another range."""
+        self._examined_blocks: list[int] = []
+        """The progress stays below them while admission examines why the first read has lacked a log."""
         self._overload_count = self._examination_count = self._query_count = 0
         self._last_block = task.last_block
         """It falls if the next task should have other filters."""
@@ -162,7 +165,8 @@ class Recheck:
 
     def _update_progress(self) -> None:
         next_blocks = (stream.cursor.next_block for stream in self._streams)
-        self._findings.next_block = min([self._task.last_block + 1, *next_blocks, *self._unconfirmed_blocks])
+        next_block = min([MAX_BLOCK, *next_blocks, *self._unconfirmed_blocks, *self._examined_blocks])
+        self._findings.next_block = min(max(self._task.first_block, next_block), self._task.last_block + 1)
 
     async def _compare_ranges(self, stream: _Stream, queries: list[BlockRange]) -> None:
         try:
@@ -181,7 +185,8 @@ class Recheck:
             await self._compare_range(stream, query, results)
 
     async def _read_ranges(self, stream: _Stream, queries: list[BlockRange]) -> list[CallResult]:
-        if stream.cursor.is_anchored(queries[0]):
+        needs_repetitions = self._reader.distrusts_gaps and stream.cursor.has_few_logs(queries[0])
+        if stream.cursor.is_anchored(queries[0]) and not needs_repetitions:
             return [await self._reader.read_anchored_range(stream.log_filter, queries[0])]
         if (margin := stream.cursor.choose_margin(queries[0], self._limits)) and (
             result := await self._reader.read_extended_range(stream.log_filter, queries[0], margin)
@@ -222,7 +227,14 @@ class Recheck:
         }
         del logs, response
         if shown:
+            self._reader.record_omission()
+            # The cursor counts these blocks as finished, and the settlement has not started.
+            self._examined_blocks.append(held_block := min(shown) - (self._limits.max_range or 0))
+            self._update_progress()
             await self._anchor_lower_blocks(stream, query, shown[min(shown)][0].logs)
+            self._examined_blocks.remove(held_block)
+        elif error is None and stream.cursor.count_logs(*query):
+            self._reader.record_complete_response()
         if (number := judgement.unconfirmed_block) is None:
             if error is None and query[0] < query[1]:
                 self._unconfirmed_blocks.clear()
@@ -289,6 +301,7 @@ class Recheck:
         with contextlib.suppress(RefusedFilterError):
             for _ in range(BLOCK_ATTEMPTS):
                 if find_lacking_block(repeated := await self._read_response(stream, query), query) is None:
+                    self._reader.record_omission()
                     return repeated
             workaround, block = self._limits.admission.workaround, (number, number)
             known = await self._read_response(stream, block)

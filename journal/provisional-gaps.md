@@ -1,0 +1,3 @@
+# The recheck as the last confirmation of a gap
+
+The measurements follow in a later commit.
