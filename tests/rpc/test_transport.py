@@ -122,6 +122,30 @@ async def test_responses_larger_than_the_budget_all_finish(monkeypatch):
     assert [len(response.replies[0].envelope["result"]) for response in responses] == [2_000_000] * 12
 
 
+async def test_block_reads_of_one_url_wait_for_the_memory_of_its_large_bodies(monkeypatch):
+    monkeypatch.setattr(transport_module, "BLOCK_READ_BUDGET_BYTES", 2_500_000)
+    started, may_finish = [], asyncio.Event()
+
+    async def respond(request):
+        return web.Response(body=build_body(1_000_000))
+
+    async def read_block(endpoint):
+        async with transport.reserve_block_read(endpoint):
+            started.append(endpoint)
+            await may_finish.wait()
+
+    async with RawTestServer(respond) as server, RpcTransport() as transport:
+        first, second = (Endpoint(str(server.make_url(path)), "") for path in ("/first", "/second"))
+        for endpoint in first, second:
+            await transport.post(endpoint, b"{}", 30)
+        reads = asyncio.gather(*map(read_block, [first] * 3 + [second]))
+        await asyncio.sleep(0)
+        assert (started, transport.lacks_memory) == ([first, first, second], True)
+        may_finish.set()
+        await reads
+        assert (len(started), transport.lacks_memory) == (4, False)
+
+
 def create_tls_context(monkeypatch, host="127.0.0.1"):
     """Return a server's context, whose authority the transport trusts."""
     authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)

@@ -1,6 +1,7 @@
 """Calls to one given endpoint, with a few quick retries."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Callable, Coroutine, Sequence
@@ -202,6 +203,9 @@ class EndpointClient:
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._transport.start_background_task(coroutine)
+
+    def reserve_block_read(self) -> contextlib.AbstractAsyncContextManager[None]:
+        return self._transport.reserve_block_read(self.endpoint)
 
     async def _try_method(self, call: Call, is_final: Callable[[CallResult], bool]) -> CallResult:
         for failure_count in range(1, MAX_ATTEMPTS + 1):

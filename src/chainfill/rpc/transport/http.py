@@ -7,8 +7,8 @@ incomplete bodies. See journal/receiving-responses.md.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Coroutine, Iterable
-from contextlib import closing, suppress
+from collections.abc import AsyncIterator, Coroutine, Iterable
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from typing import Any, NamedTuple, Self
@@ -40,6 +40,8 @@ MAX_RESPONSE_BYTES = 64 << 20
 INDIVISIBLE_SIZE_FACTOR = 32
 """The response to a request that cannot be divided may be this much larger: 2 GiB, or over 2 billion gas."""
 RECEIVE_BUDGET_BYTES = 48 << 20
+BLOCK_READ_BUDGET_BYTES = 112 << 20
+"""For each URL, so that one that hangs holds up no other."""
 CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the additional rows that the parser needs for one chunk."""
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
@@ -74,6 +76,7 @@ class _Link:
     encodings: EncodingChooser = field(default_factory=EncodingChooser)
     overcommit_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Its holder may exceed the receive budget, so that slow bodies of one URL cannot block another."""
+    block_reads: Budget = field(default_factory=lambda: Budget(BLOCK_READ_BUDGET_BYTES))
     body_size: int = 0
     """A decaying maximum, which stands in for the size of a body that does not announce it."""
 
@@ -281,7 +284,9 @@ class RpcTransport:
 
     @property
     def lacks_memory(self) -> bool:
-        return any(link.overcommit_lock.locked() for link in self._links.values())
+        return any(
+            link.overcommit_lock.locked() or link.block_reads.has_waiters for link in self._links.values()
+        )
 
     async def __aenter__(self) -> Self:
         self._heap = Heap()
@@ -317,8 +322,7 @@ class RpcTransport:
     ) -> Response:
         """See `Call` for the flags. Raises `TransportError`."""
         max_size = self._max_response_bytes * (INDIVISIBLE_SIZE_FACTOR if is_indivisible else 1)
-        if (link := self._links.get(endpoint)) is None:
-            link = self._links[endpoint] = _Link(ConnectionPool(endpoint, self._buffer))
+        link = self._get_link(endpoint)
         # A body of receipts is parsed only at its end, so it keeps its share while it waits for a thread.
         with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
             received = await self._receive_body(
@@ -326,6 +330,21 @@ class RpcTransport:
             )
             self._heap.record_parsed_bytes(received.parser.size)
             return await received.finish()
+
+    @asynccontextmanager
+    async def reserve_block_read(self, endpoint: Endpoint) -> AsyncIterator[None]:
+        """Wait for the memory of logs that are held across requests, which is about that of a large body."""
+        link = self._get_link(endpoint)
+        await link.block_reads.acquire(byte_count := link.body_size)
+        try:
+            yield
+        finally:
+            link.block_reads.release(byte_count)
+
+    def _get_link(self, endpoint: Endpoint) -> _Link:
+        if (link := self._links.get(endpoint)) is None:
+            link = self._links[endpoint] = _Link(ConnectionPool(endpoint, self._buffer))
+        return link
 
     async def _receive_body(
         self, link: _Link, reservation: _Reservation, body: bytes, timeout: float, options: _BodyOptions

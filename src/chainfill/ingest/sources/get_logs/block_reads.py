@@ -24,6 +24,13 @@ async def read_whole_blocks(
     client: EndpointClient, numbers: range, log_filter: LogFilter, numbering: Numbering, known_logs: LogBatch
 ) -> tuple[list[BlockHeader], LogBatch]:
     """Raises `RpcError`, and `InvalidResponseError` if the blocks' `known_logs` are of another network."""
+    async with client.reserve_block_read():
+        return await _read_blocks(client, numbers, log_filter, numbering, known_logs)
+
+
+async def _read_blocks(
+    client: EndpointClient, numbers: range, log_filter: LogFilter, numbering: Numbering, known_logs: LogBatch
+) -> tuple[list[BlockHeader], LogBatch]:
     # An endpoint that omits logs may send any part of a block, so its response needs a second route.
     min_partial_count = 1 if client.limits.has_omitted_logs else MIN_HIDDEN_CAP
     suspect_count = 0 if client.limits.admission.workaround.reads_blocks else min_partial_count

@@ -28,6 +28,8 @@ from chainfill.worker.tasks.verification.stored_rows import StoredRows, list_blo
 BLOCKS_PER_CALL_RATE = 0.1
 """A window then takes the calls of about a quarter of a second."""
 MAX_WINDOW_BLOCK_COUNT = 64
+MAX_WINDOW_ROW_COUNT = 32_768
+"""A window holds each log about four times: stored, decoded, from receipts and from a query."""
 ATTEMPT_COUNT = 3
 _BLOOM_EXCLUDES = Unavailable("no receiptsRoot of the chain has been reproduced")
 
@@ -67,6 +69,7 @@ class BlockCheck:
         rate, size = task.calls_per_second, MAX_WINDOW_BLOCK_COUNT
         size = size if rate is None else min(size, 1 + int(BLOCKS_PER_CALL_RATE * rate))
         while window := range(findings.next_block, task.last_block + 1)[:size]:
+            window = window[: max(1, MAX_WINDOW_ROW_COUNT // self._stored.estimate_block_rows(window))]
             start_time, call_count, weight = time.monotonic(), client.call_count, client.call_weight
             await self._check_window(window)
             findings.next_block = window.stop

@@ -31,6 +31,11 @@ class Partition(NamedTuple):
     records: list[ManifestEntry]
     blocks: BlockSet
 
+    def list_records(self, blocks: range) -> list[ManifestEntry]:
+        return [
+            item for item in self.records if item.first_block < blocks.stop and blocks[0] <= item.last_block
+        ]
+
     def select_stored_rows(self, rows: LogBatch) -> LogBatch:
         return rows.select(rows.source_mask & np.uint64(self.record_mask))
 
@@ -78,16 +83,18 @@ class StoredRows:
         """Return the rows of a few `blocks`, by partition."""
         batches = []
         for partition in self.partitions:
-            records = (
-                item
-                for item in partition.records
-                if item.first_block < blocks.stop and blocks[0] <= item.last_block
-            )
             rows = LogBatch.concatenate(
-                [await read_block_rows(self._blobs, item, blocks) for item in records]
+                [await read_block_rows(self._blobs, item, blocks) for item in partition.list_records(blocks)]
             )
             batches.append(partition.select_stored_rows(rows))
         return batches
+
+    def estimate_block_rows(self, blocks: range) -> int:
+        """Return the mean row count of a block in the densest records that have any of `blocks`, plus 1."""
+        return 1 + sum(
+            max((item.row_count // (item.last_block - item.first_block + 1) for item in records), default=0)
+            for records in (partition.list_records(blocks) for partition in self.partitions)
+        )
 
     def select_expected_rows(self, logs: LogBatch) -> list[LogBatch]:
         """Return, by partition, those of the sorted `logs` that it should have."""
