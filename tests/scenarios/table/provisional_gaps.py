@@ -7,9 +7,12 @@ from tests.scenarios.faults import (
     ZERO_BLOOMS,
     After,
     Backend,
+    Delay,
+    During,
     Lag,
     Reply,
     Route,
+    Stage,
     Times,
     cap_range,
     prune_silently,
@@ -27,9 +30,14 @@ EMPTY = Reply([], Route.RANGE)
 
 
 def is_wide_query(call, number):
-    return (
-        call.route == Route.RANGE and number in call.blocks and len(call.blocks) > 3 and bool(call.addresses)
-    )
+    """Admission's windows have no condition."""
+    has_condition = bool(call.addresses or call.topics)
+    return call.route == Route.RANGE and number in call.blocks and len(call.blocks) > 3 and has_condition
+
+
+def is_recheck_of_a_gap(call):
+    """Only the recheck leaves out the topics."""
+    return call.addresses and not call.topics and len(call.blocks) == RANGE_CAP and call.block > QUIET_BLOCK
 
 
 def omit_block_once(number):
@@ -67,6 +75,20 @@ ROWS = [
         "first_read_omits_an_isolated_creation",
         omit_block_once(LOST_BLOCK + 150),
         chain=replace(CHAIN, child=range(LOST_BLOCK + 150, 19_000, 277)),
+    ),
+    *(
+        define_row(
+            f"first_read_omits_an_isolated_log_and_{name}_before_the_recheck",
+            omit_block_once(LOST_BLOCK),
+            During(Stage.BACKFILL, Delay(1_000, Route.RANGE, is_recheck_of_a_gap), seconds=20),
+            restart_delays=(20,),
+            later_chain_options=options,
+            is_recheck_possible="recheck" not in options,
+        )
+        for name, options in (
+            ("the_level_is_lowered", {"required_assurance": "fetched"}),
+            ("the_recheck_is_turned_off", {"recheck": False}),
+        )
     ),
     define_row(
         "recheck_omits_the_same_log_after_other_omissions",
