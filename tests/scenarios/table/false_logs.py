@@ -1,9 +1,20 @@
 """An endpoint serves a false log for a while. Evidence or an operator's repair removes it afterwards."""
 
+import itertools
 from dataclasses import replace
 
 from tests.scenarios.chain import CREATION_TOPIC, FACTORY, OWN, TOPIC, Chain, Log
-from tests.scenarios.faults import NO_RECEIPTS, After, During, EditLogs, Route, Stage, When, prune_silently
+from tests.scenarios.faults import (
+    NO_RECEIPTS,
+    After,
+    During,
+    EditLogs,
+    Reply,
+    Route,
+    Stage,
+    When,
+    prune_silently,
+)
 from tests.scenarios.scenario import RECHECKED, WITH_ROOT, Endpoint, Outcome, Scenario
 
 FALSE_BLOCK = 205
@@ -58,6 +69,18 @@ def end_at_examination(log):
     return start_at_block_check(When(is_active, add_log(log, Route.HASH)))
 
 
+def withhold_receipts(read_count):
+    """After `read_count` reads of them, the repair cannot remove the false log from its other segments."""
+    counter = itertools.count()
+    fault = When(
+        lambda call: (
+            call.route == Route.BLOCK_RECEIPTS and call.block == FALSE_BLOCK and next(counter) >= read_count
+        ),
+        Reply(None, Route.RECEIPTS),
+    )
+    return [During(Stage.RESTART, fault, seconds=30), Reply(None, Route.TRANSACTION_RECEIPT)]
+
+
 def build_row(name, faults, expected=RECHECKED, **options):
     return Scenario(name, expected, faults, CHAIN, is_every_query_wrong=True, **options)
 
@@ -103,6 +126,17 @@ ROWS = [
             ("a_repaired_event", SYSTEM_LOGS["system_event"], REPAIR),
             ("a_repaired_creation", SYSTEM_LOGS["system_creation"], REPAIR),
         )
+    ),
+    *(
+        build_row(
+            f"repair_stalls_after_{count}_reads_of_receipts",
+            [During(Stage.BACKFILL, add_log(SYSTEM_LOGS["system_creation"])), *withhold_receipts(count)],
+            chain_options={"required_assurance": "fetched"},
+            variants=WITH_ROOT,
+            repair_delay=1,
+            **RESTART,
+        )
+        for count in (2, 3, 4)
     ),
     build_row(
         "creation_is_repaired_without_receipts",
