@@ -1,18 +1,54 @@
-# A false log of the only endpoint outlasts its fault (open)
+# A false log outlasted its fault
 
-**Found by** an older tester's script, which repairs a range with and without a false creation log. It passes under `"fetched"`, and stalls
-under `"rechecked"`, in 0.2.0 too (2 of 2 each). So the new default exposes it.
+**Found by** an older tester's script, which repairs a range with and without a false creation log. It passed under `"fetched"`, and stalled
+under `"rechecked"`, in 0.2.0 too (2 of 2 each).
 
-**Symptom.** The only endpoint adds a creation log on every route, a verification stores it, and the endpoint becomes right again. Then `repair` has one of two results:
+**Symptom.** The only endpoint adds a creation log, a verification stores it, and the endpoint becomes right again. Then `repair` had one of two results:
 
-- The chain stalls with "its queries omit a log ..., and no other query has that log", and has no watermark. It was still stalled after two minutes.
-- The command exits with 0, and the false child and its events stay.
+- The chain stalled with "its queries omit a log ..., and no other query has that log", and had no watermark (10 of 10 runs of the test).
+- The command exited with 0, and the false child and its events stayed. Ordinary false logs stayed too, also beside an honest endpoint.
 
-**Cause.** `WrongBlocks` keeps the settled logs of a block, and each later fetch inserts them, also that of an operator's repair.
-Once one record has the false log and another lacks it, the settler lets the shown log win, and reports a contradiction of the endpoint.
-`examine_contradiction` finds the log on no route, takes that for pruning, and sets `history_start` above all blocks. `has_expired` waits for the log to return.
+## Causes and fixes
 
-**Why it is not fixed yet.** That rule also keeps a pruned endpoint from erasing saved events. Dropping the settled logs at a repair seems insufficient, since
-a recheck can run between two replaced records; that was not tried. An operator's repair has to overrule both, and a finding should know which endpoint showed its log.
+Each one is a memory that only the log's return could end.
 
-**Test.** `test_repair_removes_a_false_child_that_a_verification_has_added`, a strict expected failure. It stalled in 10 of 10 runs.
+| Cause | Fix |
+|---|---|
+| The leader inserted a block's settled logs into every later fetch, also into an operator's repair | The request discards the settled logs and repair counts of its records, and voids the running verification tasks |
+| While a repair had replaced one of two records, the settler copied the log back from the other | While a repair is pending, a log that no endpoint shows is not copied. The block is marked, and settled again afterwards |
+| A finding about an omitted log ended only when the endpoint served it | `FindingReview` ends it if no endpoint shows the log in 8 reads, the endpoint has the block, and the log is refuted, not stored, or under an operator's repair. A refuted log that is still stored gets its block marked |
+| With one endpoint, receipts removed a log only if its transaction had another event of the sources | Receipts that the root or the bloom confirms also refute a log of any transaction with a receipt, and one far beyond the block's transactions (`drop_refuted_logs`) |
+| A block stayed refused after three repairs, until a failover | It gets one more every 10 minutes |
+| A recheck that had disputed a block withheld its level for good, if a block check had confirmed it in the recheck's place | The block's repair ends the dispute in every pass |
+
+A pruned endpoint still erases nothing. It has no receipts that the header confirms, so it refutes no log and keeps its finding, and the removal check of `repair` is unchanged.
+
+**Cost.** The review of a finding that holds takes about 4 calls for each endpoint, every 10 minutes, and every 15 s during a stall. One that ends takes 8 times that.
+An operator's repair discards the unreported progress of the running verification tasks.
+
+## Rejected
+
+- **Let the endpoint's own probe end the finding** when its receipts reproduce the root. An endpoint without any system logs would pass. Only the leader has the stored log's transaction and the other endpoints.
+- **Never copy a log between records unless an endpoint shows it.** An endpoint that prunes between discovery and the fetch of events is exposed by exactly that difference.
+- **No verification of blocks under repair.** A repair can stall for good, and known wrong blocks would then be served.
+- **Refute a log that a query still shows, without the root.** Some chains have real logs outside their receipts and blooms.
+
+## Wrong guesses
+
+A generator of random faults (log, routes, the calls that have it, one or two endpoints, receipts, a restart, with and without an operator) found these in the first version:
+
+- "A marked block's log may be true and yet to be stored, so its finding stays." The mark waited for a refetch, which waited for the finding.
+- "Once the finding has ended, the recheck removes the refuted log." It had passed the block during the fault.
+- The last row of the table, which the second row had made likelier.
+
+## What remains
+
+| | Why |
+|---|---|
+| A false log stays until `repair` if it could be a system log, or if no root is usable and the bloom has its bits | An endpoint that has lost a true log answers alike |
+| It also stays if the only endpoint has served it to the recheck and the block check, unless the root refutes it in a transaction with a receipt | Nothing reads the block a third time |
+| Without receipts, `repair` may exit with 1 until `history_start_block` is set | Nothing else tells a false log from a pruned one |
+| An automatic refetch of an unfinalized block stalls on a false log, and names the `repair` command | It may not remove rows. Seen on a chain that had stopped growing, without a root |
+
+**Tests.** `tests/scenarios/table/false_logs.py`, `tests/end_to_end/test_false_creation_log.py`, `tests/verification/test_settlement.py`, `tests/coordinator/test_wrong_blocks.py`
+and `test_disputed_block_gets_its_level_from_the_block_check_after_its_repair`. `one_endpoint_removes_no_unlisted_log` demanded that a refuted log stays, and now has a possible system log instead.

@@ -403,6 +403,21 @@ def test_undecided_block_is_not_rechecked_and_is_reported():
     )
 
 
+def test_disputed_block_gets_its_level_from_the_block_check_after_its_repair():
+    def dispute_block(report):
+        task = world.planner.leases[report.task_id].task
+        if task.method is VerificationMethod.RECHECK and task.first_block <= 500 <= task.last_block:
+            report.unconfirmed_ranges = [(500, 500)]
+            if not world.state.assurance.repaired_block_count:
+                report.undecided_blocks, report.disputed_blocks = {500: "two versions"}, {500: 1}
+
+    world = World([FAST], check_rate=5)
+    world.edit_report = dispute_block
+    world.run_for(1_000)
+    assert world.state.assurance.repaired_block_count == 1
+    assert world.rechecked_block == LAST_BLOCK
+
+
 def test_undecided_block_is_proven_again_ever_more_rarely():
     def prove_blocks(report):
         if world.planner.leases[report.task_id].task.method is VerificationMethod.BLOCK_CHECK:

@@ -322,6 +322,9 @@ class VerificationPlanner:
             fetched = self._state.assurance.collect_blocks(mark, lease.definition.sources)
             if any(fetched.overlaps(number, number) for number in lease.wrong_blocks):
                 self._refuted_indexes.add(index)
+        for number in report.repaired_blocks:
+            for item in self.passes:  # The one that has disputed it may never read it again.
+                item.undecided.remove(number, number)
         for surprise, first_block, last_block in report.implausible_gaps:
             # A pruned history ends just below its first log, so both ends of a long gap are checked.
             edges = (
