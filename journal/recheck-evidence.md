@@ -28,7 +28,7 @@ Awaiting slow endpoints exposed one that refuses all queries: it crawled through
 
 **An endpoint that is added later** reads the history in the background, in a pass of its own. Withdrawing the level until it has finished would close the window in which the first endpoint's omissions stay served,
 but adding a fallback would then make the whole history unreadable for as long as a backfill. The answers are those that were served before, `verification_warning` says how far it is, and a config that
-raises the level to `"rechecked"` does wait for it.
+raises the level to `"rechecked"` does wait for it. [added-endpoint.md](added-endpoint.md) has the other options.
 
 **It must end.** Its requests are hedged, a run of blocks that exceed the result cap no longer fails its task, and its calls go before all but the head's and the derived data of new blocks. Those end with the watermark, so they cannot starve it.
 

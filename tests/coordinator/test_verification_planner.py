@@ -342,7 +342,7 @@ def test_status_warns_until_a_new_endpoint_has_read_all_saved_blocks(indexes):
     assert warning is None
 
 
-@mark_known_issue("The history stays readable, see journal/recheck-evidence.md")
+@mark_known_issue("The history stays readable, see journal/added-endpoint.md")
 def test_level_of_saved_blocks_waits_for_an_added_endpoint():
     world = World([FAST], 'required_assurance = "rechecked"')
     world.run_for(15)

@@ -6,6 +6,7 @@ from tests.scenarios.table import (
     catch_up,
     combined,
     false_logs,
+    first_read,
     head,
     honest,
     late_evidence,
@@ -38,6 +39,7 @@ _MODULES = (
     provisional_gaps,
     argument_filters,
     false_logs,
+    first_read,
 )
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))

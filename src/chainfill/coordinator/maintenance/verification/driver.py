@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 PROMOTION_SECONDS = 1.0
 IDLE_SECONDS = 5.0
 """Between promotions, and between updates of the progress, while the planner has no work."""
+MAX_PROMOTION_ENTRY_COUNT = 8
+"""In a row, while each is full."""
 MAX_BATCH_REPORT_COUNT = 100
 """Their operations fit one log entry, with any number of sources."""
 BATCH_INTERVAL_SECONDS_PER_TASK = 0.0004
@@ -126,8 +128,9 @@ class VerificationDriver:
             operations[:] = self.planner.decide_promotions()
             return operations
 
-        while await self._committer.commit(decide_operations) and len(operations) >= MAX_RANGE_COUNT:
-            pass
+        for _ in range(MAX_PROMOTION_ENTRY_COUNT):
+            if not await self._committer.commit(decide_operations) or len(operations) < MAX_RANGE_COUNT:
+                break
 
     async def _check_report(self, report: VerificationReport, callback: CommitCallback) -> None:
         if (lease := self.planner.leases.get(report.task_id)) is None:

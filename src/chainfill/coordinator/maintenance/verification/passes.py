@@ -209,8 +209,8 @@ class Pass:
         if len(self.failures) < RETAINED_FAILURES or first_block <= self.deferred.find_first_present(0):
             self.failures.append((range(first_block, last_block + 1), reason))
 
-    def resume_deferred_blocks(self, now: float, is_urgent: bool) -> None:
-        """Call while it has no other work. Each round waits longer, so hopeless blocks cost few calls."""
+    def resume_deferred_blocks(self, now: float, is_urgent: bool) -> bool:
+        """Return whether any are due. Each round waits longer, so hopeless blocks cost few calls."""
         delay = MIN_DEFERRAL_SECONDS * DEFERRAL_GROWTH ** min(self._deferral_count, 16)
         if self.deferred and now - self._deferral_time >= min(
             delay, MAX_URGENT_DEFERRAL_SECONDS if is_urgent else delay
@@ -218,3 +218,5 @@ class Pass:
             for blocks in () if self.is_failing else self.deferred:
                 self._retried.add(*blocks)
             self.deferred, self._deferral_count, self._failure_count = BlockSet(), self._deferral_count + 1, 0
+            return True
+        return False

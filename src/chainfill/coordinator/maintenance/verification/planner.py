@@ -48,6 +48,7 @@ from chainfill.coordinator.scheduling.gaps import (
 )
 from chainfill.metastore.assurance import (
     LEVEL_MARKS,
+    MAX_RANGE_COUNT,
     PROVEN_MARK,
     PROVISIONAL_MARK,
     RECHECKED_MARK,
@@ -382,6 +383,13 @@ class VerificationPlanner:
         )
 
     @property
+    def _has_fragmented_marks(self) -> bool:
+        """With more ranges, the commit log would soon forget some, and they would be read again."""
+        marks = map(self._state.assurance.get_coverage, (item.name for item in self.rechecks))
+        counts = (max((len(blocks) for _, blocks in mark.list_sets()), default=0) for mark in marks)
+        return sum(counts) + len(self.leases) > MAX_RANGE_COUNT * 3 // 4
+
+    @property
     def _is_repair_stalled(self) -> bool:
         """A refetch with fewer rows is refused. Only verification can remove the false ones among them."""
         return bool(self._state.stall_reason) and self._state.suspect_ranges.first_pending_block < MAX_BLOCK
@@ -491,11 +499,12 @@ class VerificationPlanner:
         if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
             return self._is_enabled(own_pass, definition)
         level = self._state.get_awaited_level(definition)
-        last_block = (self._get_end_block if own_pass in self.rechecks else self.get_last_block)(definition)
+        get_last_block = self._get_end_block if own_pass in self.rechecks else self.get_last_block
         return self._awaits_all_blocks(own_pass, definition) or (
             level is _LEVELS[own_pass.method]
             and own_pass not in self.late_rechecks
-            and self._state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) < last_block
+            and self._state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources)
+            < get_last_block(definition)
         )
 
     def _get_pruned_blocks(self, own_pass: Pass) -> BlockRange:
@@ -569,7 +578,7 @@ class VerificationPlanner:
                 self._list_timelines(definition, own_pass.name, ranges, True)
             )
             last_block = min(last_block, awaited_block - 1)
-        elif is_urgent and own_pass in self.rechecks:
+        elif is_urgent and own_pass in self.rechecks and not self._has_fragmented_marks:
             # A task needs the children of all sources.
             frontier = state.coverage.get_frontier(definition, get_child_source_mask(definition))
             unsaved = state.coverage.find_missing_blocks(definition)
@@ -613,8 +622,10 @@ class VerificationPlanner:
             return None
         scan = self._scan_blocks(own_pass, definition, is_urgent)
         first_block, last_block = find_lowest_unclaimed(scan.timelines), scan.last_block
-        if first_block > min(last_block, own_pass.tail[0]) or is_urgent:
-            own_pass.resume_deferred_blocks(self._now, is_urgent)
+        may_resume = is_urgent or first_block > min(last_block, own_pass.tail[0])
+        if may_resume and own_pass.resume_deferred_blocks(self._now, is_urgent):
+            self._scans.clear()
+            return self._lease_comparison(own_pass, definition)
         interval = URGENT_TAIL_INTERVAL_SECONDS if is_urgent else TAIL_INTERVAL_SECONDS
         own_pass.is_unavailable = False
         if first_block > last_block and own_pass in self.rechecks:

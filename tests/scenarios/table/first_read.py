@@ -1,0 +1,74 @@
+"""An endpoint's fetch counts as its read, while the other endpoint omits rare logs from every route.
+
+So a log is lost if the first one's fetch lacks it too, through a fault that only its recheck would notice.
+"""
+
+from tests.scenarios.chain import Chain, Scattered
+from tests.scenarios.faults import (
+    After,
+    Backend,
+    During,
+    Lag,
+    Reply,
+    Route,
+    Stage,
+    cap_range,
+    cap_results,
+    cap_silently,
+)
+from tests.scenarios.scenario import EXACT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.table.common import omit_blocks
+
+NO_BLOCK_CHECK = {"block_check_calls_per_second": 0}
+RARE_BLOCKS = [2_450, 3_330, 4_270, 5_880]
+CHAINS = {
+    "sparse": (
+        Chain(6_000, own=[20, 700, *RARE_BLOCKS], other=Scattered(50), has_state_roots=False),
+        cap_range(500),
+    ),
+    "dense": (Chain(6_000, own=range(2, 6_000, 2), other=(), has_state_roots=False), cap_results(200)),
+}
+
+
+def is_late_query(call):
+    return call.route == Route.RANGE and 3_000 < call.block < 5_000 and len(call.blocks) > 20
+
+
+def list_transient_faults():
+    """Some of them have a state, so each row needs its own."""
+    return {
+        "no_fault": [],
+        "a_lagging_backend": [Backend(0.3, Lag(2_000))],
+        "a_rare_lagging_backend": [Backend(0.03, Lag(2_000))],
+        "a_backend_that_joins_late": [After(is_late_query, Backend(0.3, Lag(2_000)))],
+        "an_older_database_for_a_while": [
+            After(is_late_query, During(Stage.BACKFILL, Lag(2_000), seconds=8))
+        ],
+        "rare_empty_responses": [Backend(0.03, Reply([], Route.RANGE))],
+        "a_hidden_cap_that_begins_late": [After(is_late_query, cap_silently(100))],
+    }
+
+
+def build_row(chain_name, fault_name, is_first):
+    chain, cap = CHAINS[chain_name]
+    faults = [[*list_transient_faults()[fault_name], cap], [omit_blocks(RARE_BLOCKS, Route.DATA), cap]][
+        :: 1 if is_first else -1
+    ]
+    return Scenario(
+        f"{'first' if is_first else 'second'}_endpoint_has_{fault_name}_on_a_{chain_name}_chain",
+        EXACT,
+        faults[0],
+        chain,
+        variants=WITHOUT_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        other_endpoints=[Endpoint(*faults[1], **NO_BLOCK_CHECK)],
+        timeout_seconds=120,
+    )
+
+
+ROWS = [
+    build_row(chain_name, fault_name, is_first)
+    for chain_name in CHAINS
+    for fault_name in list_transient_faults()
+    for is_first in (True, False)
+]
