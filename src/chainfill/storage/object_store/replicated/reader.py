@@ -1,6 +1,7 @@
 """Hedged reads from the nodes that hold an object."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections.abc import Callable, Coroutine, Sequence
@@ -30,6 +31,8 @@ class ReplicaReader:
         self._local_node = local_node
         self._failover_deadlines: dict[str, float] = {}
         self._relocations: dict[str, tuple[int, ...]] = {}
+        self._hedged_search_lock = asyncio.Lock()
+        """Slow reads search one at a time, since each concurrent search opens a connection to every node."""
 
     async def read_range(
         self,
@@ -61,7 +64,10 @@ class ReplicaReader:
         """
 
         async def read_from_any_holder() -> bytes:
-            return await read_copy(await self._find_holder(blob.key))
+            is_hedge = any(attempts.values())
+            async with self._hedged_search_lock if is_hedge else contextlib.nullcontext():
+                holder = await self._find_holder(blob.key)
+            return await read_copy(holder)
 
         disk_ids = self._relocations.get(blob.key, blob.disk_ids)
         holders = self._rank_nodes(
