@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.scheduling import chain_workers, dispatcher
 from chainfill.coordinator.scheduling.sessions import WorkerSession
+from chainfill.coordinator.term import SAVE_INTERVAL_SECONDS
 from chainfill.metastore.manifest import AddRecord, RecordKind
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.protocol import (
@@ -23,6 +24,7 @@ from chainfill.protocol import (
     TaskFinished,
 )
 from chainfill.rpc.endpoints.permits import ExchangeReport, Outcome
+from chainfill.worker.unsaved_findings import SAVE_SECONDS
 from tests.coordinator.model import DEFINITION
 from tests.coordinator.test_dispatcher import CHILD_SOURCES, Leader, build_record
 
@@ -201,6 +203,18 @@ def test_task_moves_from_a_worker_that_does_not_join(cluster):
     assert cluster.list_touched_channels() == cluster.channels[:2]
     assert cluster.list_channels(AssignVerification) == [cluster.channels[1]]
     assert len(cluster.leader.chain.verification.planner.leases) == 1
+
+
+def test_busy_worker_learns_that_its_leader_cannot_save_before_it_discards_findings(cluster):
+    channel = cluster.channels[0]  # Its `send_time` is never old enough for an idle heartbeat.
+    cluster.leader._dispatcher.renewal_time = cluster.loop.time()
+    cluster.loop.run_for(SAVE_SECONDS - SAVE_INTERVAL_SECONDS)
+    assert not channel.list_messages(LeaderHeartbeat)[-1].state.can_save
+
+    cluster.leader._dispatcher.renewal_time = cluster.loop.time()
+    cluster.loop.run_for(1)
+
+    assert channel.list_messages(LeaderHeartbeat)[-1].state.can_save
 
 
 def test_failing_calls_of_the_leader_are_compared_with_those_of_few_nodes(cluster):

@@ -1,6 +1,7 @@
 """A term ends only when the table moves its chain, and its leader grants permits only under a lease."""
 
 import asyncio
+import random
 import time
 from pathlib import Path
 
@@ -129,13 +130,16 @@ def test_store_that_becomes_slow_for_the_leader_alone_moves_nothing(cluster):
         assert states == [[assignment]] * len(states)
 
 
-@pytest.mark.parametrize("delay", [0.0, 0.001, 0.002, 0.003])
-def test_coordinators_of_one_node_do_not_take_the_store_from_each_other(virtual_loop, delay):
-    cluster = Cluster(virtual_loop, {"a": "node", "b": "node"})
-    cluster.stores["b"].latency += delay
-    virtual_loop.run_for(5)
+def test_coordinators_of_one_node_do_not_take_the_store_from_each_other(virtual_loop, monkeypatch):
+    generator = random.Random(1)
+    monkeypatch.setattr(MemoryStore, "_send_request", lambda _: asyncio.sleep(generator.expovariate(100)))
+    for _ in range(30):
+        cluster = Cluster(virtual_loop, dict.fromkeys("abc", "node"))
+        virtual_loop.run_for(1)
+        for task in cluster.tasks:
+            task.cancel()
 
-    assert len({view.release_fence for views in cluster.views.values() for view in views} - {b""}) == 1
+        assert len({view.release_fence for views in cluster.views.values() for view in views} - {b""}) == 1
 
 
 def test_no_permit_is_granted_between_the_end_of_a_lease_and_its_renewal(virtual_loop):
