@@ -5,10 +5,8 @@ import tracemalloc
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.model.logs import LogBatch
 from chainfill.worker.tasks.spool import Spool, SpoolSpace
-from tests.harness.known_issues import check_expected, mark_known_issue
 
 
-@mark_known_issue("Only the bytes of logs are counted")
 def test_spool_reports_the_memory_of_empty_ranges(tmp_path):
     spool = Spool(SpoolSpace(tmp_path))
     tracemalloc.start()
@@ -19,5 +17,4 @@ def test_spool_reports_the_memory_of_empty_ranges(tmp_path):
     finally:
         tracemalloc.stop()
 
-    message = f"the spool holds {byte_count} bytes and reports {spool.nbytes}"
-    check_expected(byte_count <= 2 * spool.nbytes + (256 << 10), message)
+    assert byte_count <= 2 * spool.nbytes + (256 << 10)

@@ -10,6 +10,8 @@ from chainfill.model.logs import LogBatch
 from chainfill.storage.record_builder import create_id
 
 MEMORY_BYTES = 48 << 20
+RANGE_BYTES = 256
+"""The Python objects of a queued range. Under a range cap, most ranges have no logs."""
 
 
 @dataclasses.dataclass
@@ -27,7 +29,7 @@ class Spool:
         self._queue: asyncio.Queue[tuple[FetchedRange, Path | None, int] | None] = asyncio.Queue()
 
     def put(self, fetched: FetchedRange) -> None:
-        size, path = fetched.logs.nbytes, None
+        size, path = fetched.logs.nbytes + RANGE_BYTES, None
         if len(fetched.logs) and self._space.memory_bytes + size > MEMORY_BYTES:
             path = self._space.directory / create_id()
             path.write_bytes(fetched.logs.to_bytes())
