@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from chainfill.model.abi.model import ArgumentFilter, Event
 from chainfill.model.config.model import MAX_BLOCK, Source
 from chainfill.model.logs import LogBatch
-from chainfill.model.matching import ChildSet
+from chainfill.model.matching.address_table import AddressTable, build_fixed_table, describe_table
 from chainfill.model.matching.arguments import match_arguments, trim_arguments, unite_arguments
 from chainfill.model.matching.kernels import WORK_LENGTH, match_filter
 from chainfill.rpc.calls import Call
@@ -68,7 +68,7 @@ class LogFilter:
         The first 8 bytes of a topic tell hashes apart. The matcher decides what is stored.
         """
         is_match, work = np.empty(len(logs), np.bool_), np.empty(WORK_LENGTH, np.int64)
-        addresses = b"" if self.addresses is None else self._address_set.descriptor
+        addresses = b"" if self.addresses is None else self._address_table[1]
         count = match_filter(
             logs.descriptor, first_block, last_block, self._topic_prefixes, addresses, work, is_match
         )
@@ -148,11 +148,11 @@ class LogFilter:
         return struct.pack(f"{len(prefixes)}q", *prefixes)
 
     @cached_property
-    def _address_set(self) -> ChildSet:
-        address_set = ChildSet()
-        if self.addresses is not None:
-            address_set.add(self.addresses, np.zeros(len(self.addresses), np.int64))
-        return address_set
+    def _address_table(self) -> tuple[AddressTable, bytes]:
+        """With its descriptor."""
+        assert self.addresses is not None
+        table = build_fixed_table(self.addresses, np.zeros(len(self.addresses), np.int64))
+        return table, describe_table(table)
 
 
 UNFILTERED = LogFilter(None, None)

@@ -54,8 +54,19 @@ class AddressTable(NamedTuple):
 
 def create_table(min_capacity: int) -> AddressTable:
     capacity = 1 << (max(min_capacity, _MIN_CAPACITY) - 1).bit_length()
+    return _allocate_table(capacity, max(2 * capacity, min(16 * capacity, _MAX_SPARSE_SLOT_COUNT)))
+
+
+def build_fixed_table(address: NDArray[np.uint8], values: NDArray[np.int64]) -> AddressTable:
+    """Return a table that cannot grow, in less than half the memory. A task may have dozens."""
+    capacity = max(len(address), _MIN_CAPACITY)
+    table = _allocate_table(capacity, 4 << (capacity - 1).bit_length())
+    insert_minimum(table, 0, view_words(address), values)
+    return table
+
+
+def _allocate_table(capacity: int, slot_count: int) -> AddressTable:
     # One aligned allocation lets a large table use huge pages, which saves a TLB miss per probe.
-    slot_count = max(2 * capacity, min(16 * capacity, _MAX_SPARSE_SLOT_COUNT))
     size = 28 * capacity + 4 * slot_count
     alignment = _HUGE_PAGE_SIZE if size > _HUGE_PAGE_SIZE else 8
     memory = np.zeros(size + alignment, np.uint8)
