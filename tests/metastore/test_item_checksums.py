@@ -7,7 +7,7 @@ import pytest
 
 from chainfill.api.auth.keys import create_key, list_keys, revoke_key
 from chainfill.metastore.backup import create_backup, restore_backup
-from chainfill.metastore.checksum_migration import add_missing_checksums
+from chainfill.metastore.checksum_migration import MIGRATED_KEY, add_missing_checksums
 from chainfill.metastore.checksums import CHECKED_ITEM_PREFIXES, DamagedMetadataError, add_checksum
 from chainfill.metastore.connect import create_metadata_store, raise_format_version
 from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataUnavailableError
@@ -48,6 +48,26 @@ async def test_items_of_format_2_get_checksums_once_the_version_is_raised(store,
         for stored in (await read_stored_items(store), await read_stored_items(restored)):
             assert [key for key in items if stored[key] != add_checksum(key, items[key])] == []
     assert await store.get("log/chain/head") == b"40"
+
+
+async def test_migration_ends_once_another_coordinator_has_finished_it(store, monkeypatch):
+    """That one's chains then extend their logs, faster than a busy coordinator reads them."""
+
+    async def read_and_extend_log(start, end, limit=0):
+        items = await get_range(start, end, limit)
+        if start.startswith("log/") and items:
+            page_starts.append(start)
+            assert len(page_starts) == 1
+            await store.transact({}, {MIGRATED_KEY: b"1", "log/chain/entry/2": b"later"})
+        return items
+
+    await store.transact({}, {"log/chain/entry/1": b"first"})
+    get_range, page_starts = store.get_range, []
+    monkeypatch.setattr(store, "get_range", read_and_extend_log)
+
+    await add_missing_checksums(store)
+
+    assert page_starts == ["log/"]
 
 
 @pytest.mark.parametrize("format_version", [b"2", b"3"])

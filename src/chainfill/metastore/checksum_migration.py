@@ -20,6 +20,8 @@ async def add_missing_checksums(store: MetadataStore) -> None:
     for prefix in CHECKED_ITEM_PREFIXES + CHECKED_RECORD_PREFIXES:
         start, end = get_prefix_range(prefix)
         while items := _limit_batch(await store.get_range(start, end, PAGE_ITEM_COUNT)):
+            if await store.get(MIGRATED_KEY) is not None:
+                return  # Another coordinator has finished, and its chains already extend their logs.
             # The store adds the checksums of the other items.
             puts = _build_record_puts(items) if prefix in CHECKED_RECORD_PREFIXES else items
             if not puts or await store.transact({key: items[key] for key in puts}, puts):
