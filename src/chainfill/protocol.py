@@ -40,7 +40,8 @@ MIN_BATCH_SECONDS = 0.03
 MAX_BATCH_SECONDS = 2.0
 MAX_BATCHES_PER_SECOND = 1000
 MIN_PREFETCH_LIFETIME_SECONDS = 1.0
-BATCHES_PER_PREFETCH_LIFETIME = 4
+MAX_PREFETCH_LIFETIME_SECONDS = 8.0
+BATCHES_PER_PREFETCH_LIFETIME = 8
 MAX_MESSAGE_BYTES = 256 << 20
 
 AwaitedBlocks = dict[str, list[tuple[RecordKind, int]]]
@@ -469,7 +470,8 @@ def get_batch_seconds(worker_count: int) -> float:
 
 def get_prefetch_lifetime(worker_count: int) -> float:
     """Return the seconds for which a worker may use prefetched permits that are not revoked."""
-    return max(MIN_PREFETCH_LIFETIME_SECONDS, BATCHES_PER_PREFETCH_LIFETIME * get_batch_seconds(worker_count))
+    seconds = BATCHES_PER_PREFETCH_LIFETIME * get_batch_seconds(worker_count)
+    return min(max(MIN_PREFETCH_LIFETIME_SECONDS, seconds), MAX_PREFETCH_LIFETIME_SECONDS)
 
 
 WorkerMessage = (
