@@ -19,6 +19,7 @@ from chainfill.metastore.storage_nodes import (
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.heap import Heap
 from chainfill.settings import ProcessSettings, ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.local import read_aligned_blocks
@@ -33,7 +34,7 @@ logger = logging.getLogger(__name__)
 
 REGISTRATION_INTERVAL_SECONDS = 2.0
 REGISTRATION_RETRY_SECONDS = 0.1
-BLOCK_BYTES = 4 << 20
+BLOCK_BYTES = 2 << 20
 """Objects are received in blocks, so that memory does not grow with their size."""
 MAX_MESSAGE_BYTES = 16 << 20
 
@@ -188,8 +189,9 @@ async def run_storage_node(settings: ProcessSettings, config: Config | None = No
             task_port=settings.task_port,
             core_count=settings.core_count,
         )
-        is_registered = False
+        is_registered, heap = False, Heap()
         while disk.is_present():
+            heap.trim_if_large()
             with contextlib.suppress(MetadataUnavailableError):
                 if node.name in location.addresses:
                     await initialize_replication_factor(peers.membership.store, location.replication_factor)

@@ -37,6 +37,9 @@ TRANSFER_TIMEOUT_BYTES_PER_SECOND = 500e3
 MAX_TIMED_BYTES = 256 << 20
 UPLOAD_CHUNK_BYTES = 1 << 19
 """The transport encrypts and buffers all that it is given at once."""
+MIN_BULK_BYTES = 256 << 10
+KEEPALIVE_SECONDS, BULK_KEEPALIVE_SECONDS = 60.0, 1.0
+"""After a large transfer, a TLS connection keeps about 1 MB of buffers at each end until it is closed."""
 
 
 async def _split_content(data: bytes) -> AsyncIterator[memoryview]:
@@ -97,7 +100,10 @@ class StorageClient:
     def __init__(self, location: ReplicatedLocation) -> None:
         self._key_prefix = get_key_prefix(location.metadata)
         context = location.tls.create_client_context()
-        self._session = _create_session(_ShieldedConnector(ssl=context, limit=0, keepalive_timeout=60))
+        self._session, self._bulk_session = (
+            _create_session(_ShieldedConnector(ssl=context, limit=0, keepalive_timeout=seconds))
+            for seconds in (KEEPALIVE_SECONDS, BULK_KEEPALIVE_SECONDS)
+        )
         self._status_requests: set[asyncio.Task[bytes]] = set()
         self._descriptors = contextlib.ExitStack()
         self._memory_files = self._descriptors.enter_context(contextlib.closing(MemoryFiles()))
@@ -114,7 +120,7 @@ class StorageClient:
         with self._descriptors:
             for request in self._status_requests:
                 request.cancel()
-            for session in (self._session, *self._local_sessions.values()):
+            for session in (self._session, self._bulk_session, *self._local_sessions.values()):
                 await session.close()
 
     async def get_status(self, node: StorageNode, timeout: float = STATUS_TIMEOUT_SECONDS) -> NodeStatus:
@@ -140,7 +146,9 @@ class StorageClient:
 
     async def read_copy(self, node: StorageNode, key: str, start: int, stop: int) -> bytes:
         timeout, parameters = get_transfer_timeout(stop - start), {"start": start, "stop": stop}
-        return await self._request(node, "GET", f"objects/{key}", key, timeout, params=parameters)
+        return await self._request(
+            node, "GET", f"objects/{key}", key, timeout, stop - start, params=parameters
+        )
 
     def share_content(
         self, nodes: Iterable[StorageNode], data: bytes
@@ -162,6 +170,7 @@ class StorageClient:
             node,
             "PUT",
             *target,
+            len(data),
             params={"checksum": blob.checksum},
             headers={"Content-Length": str(len(data))},
             data=_split_content(data),
@@ -181,12 +190,20 @@ class StorageClient:
         await self._request(node, "POST", "delete", deletion.keys[0], INVENTORY_TIMEOUT_SECONDS, data=body)
 
     async def _request(
-        self, node: StorageNode, method: str, path: str, key: str, timeout: float, **options: Any
+        self,
+        node: StorageNode,
+        method: str,
+        path: str,
+        key: str,
+        timeout: float,
+        body_size: int = 0,
+        **options: Any,
     ) -> bytes:
         if not node.address:
             raise ObjectStoreError(key, f"{node.name} has not started since the restore")
-        session = self._local_sessions.get(node.name, self._session)
-        url = f"{'https' if session is self._session else 'http'}://{node.address}/{node.disk_id}/{path}"
+        remote_session = self._bulk_session if body_size >= MIN_BULK_BYTES else self._session
+        session = self._local_sessions.get(node.name, remote_session)
+        url = f"{'https' if session is remote_session else 'http'}://{node.address}/{node.disk_id}/{path}"
         try:
             async with session.request(
                 method,
