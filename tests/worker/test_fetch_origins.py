@@ -20,7 +20,7 @@ ENDPOINTS = [Endpoint(f"http://host{index}", f"host{index}") for index in range(
 
 
 def create_origins(*reports):
-    origins = FetchOrigins(Mock(), ENDPOINTS, is_sticky=True)
+    origins = FetchOrigins(Mock(), ENDPOINTS)
     for report in reports:
         origins.report(report)
     return origins
@@ -57,7 +57,7 @@ def test_fault_voids_all_of_its_endpoints_blocks(fault):
 
 async def test_log_queries_prefer_the_endpoint_whose_response_was_used_last():
     source = Mock(acquire=AsyncMock())
-    origins, preferred_indexes = FetchOrigins(source, ENDPOINTS, is_sticky=True), []
+    origins, preferred_indexes = FetchOrigins(source, ENDPOINTS), []
     for permit_id, (index, ranges) in enumerate([(1, ()), (0, ()), (0, ((0, 9),)), (0, ())]):
         source.acquire.return_value = Permit(permit_id, index, 1, EndpointLimits())
         await origins.acquire(request := PermitRequest("test", 0, is_log_query=True))

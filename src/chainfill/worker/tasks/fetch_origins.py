@@ -23,12 +23,11 @@ MAX_ORIGIN_COUNT = 2
 
 
 class FetchOrigins:
-    """The `PermitSource` of one task. With `is_sticky`, its log queries stay on one endpoint."""
+    """The `PermitSource` of one task, whose log queries it keeps on one endpoint."""
 
-    def __init__(self, source: PermitSource, endpoints: Sequence[Endpoint], is_sticky: bool) -> None:
+    def __init__(self, source: PermitSource, endpoints: Sequence[Endpoint]) -> None:
         self._source = source
         self._endpoints = endpoints
-        self._is_sticky = is_sticky
         self._endpoint_index: int | None = None
         self._moving_permit_id: int | None = None
         """If its response is used, the task stays on that endpoint. A mere check moves nothing."""
@@ -37,7 +36,7 @@ class FetchOrigins:
         self._faulty_indexes: set[int] = set()
 
     async def acquire(self, request: PermitRequest) -> Permit:
-        if not (self._is_sticky and request.is_log_query):
+        if not request.is_log_query:
             return await self._source.acquire(request)
         request.preferred_endpoint = preferred_index = self._endpoint_index
         permit = await self._source.acquire(request)

@@ -68,13 +68,13 @@ class TaskRunner:
         self._definition = view.definitions[task.definition_version]
         self._matcher = view.children.create_matcher(self._definition)
         self._log_scope = InvalidLogScope(self._definition.sources, self._matcher.child_sets)
-        self._has_other_reader = len(endpoints) > 1 and not task.replaces and task.portal is None
-        is_sticky = self._has_other_reader and self._definition.required_level is AssuranceLevel.RECHECKED
-        self._origins = FetchOrigins(resources.link, endpoints, is_sticky)
+        is_own_read = not (task.replaces or task.settled_logs or task.portal)
+        is_shared = len(endpoints) > 1 and self._definition.required_level is AssuranceLevel.RECHECKED
+        self._origins = FetchOrigins(resources.link, endpoints) if is_own_read and is_shared else None
         self._client = ChainClient(
-            ChainConfig(self._definition, endpoints), resources.transport, self._origins
+            ChainConfig(self._definition, endpoints), resources.transport, self._origins or resources.link
         )
-        self._client.is_sticky = is_sticky
+        self._client.is_sticky = self._origins is not None
         self._discovery_check = DiscoveryCheck(self._matcher, task.event_mask, self._report_late_child)
         self._count_check = CountCheck(self._client)
         self._fetcher: LogSource | None = None
@@ -405,7 +405,7 @@ class TaskRunner:
             level=level,
             is_from_portal=task.portal is not None,
             origins=self._origins.list_origins(record.first_block, record.last_block)
-            if self._has_other_reader and not task.settled_logs
+            if self._origins
             else (),
             is_provisional=self._provisional_blocks.overlaps(record.first_block, record.last_block),
         )
