@@ -70,10 +70,37 @@ At the brief's size a coordinator had 237 MiB. The limit is exceeded with 1,000 
 | 2,868 TLS buffers of 256 KiB, many of closed connections | 111 | None. uvloop allocates them, and each keeps the pages resident that it happens to get |
 | By reading: the keys of all inventories, three for each object | 28, by arithmetic | They share the catalog's strings |
 
-`benchmarks/coordinator.py` gave no valid figure afterwards: on 4 cores of a machine with a load of 70 to 90, only about half of its 1,000 workers stayed connected. That leader had 432 MiB, and 538 at its peak, of which 65 are the shared children.
+Wrong guess: that those buffers were the workers'. A later run had 3,000 to 5,500 sockets in each coordinator, about 17 for each of the 150 storage nodes. A read that is still pending after about 2 s
+asks all nodes for a copy, and sixteen reads of children did so at once. Their handshakes made the next reads slow too. Slow reads now search one at a time, while a read whose holders have all failed still searches at once.
+
+`python -m benchmarks.coordinator --no-failover`, one run each, on 4 cores of a machine with a load of 60 to 107:
+
+| | Before that change | After |
+|---|---|---|
+| Sockets of a coordinator | 3,100 to 5,500 | 900 to 1,500 |
+| Terms within four minutes | 6 | 1 |
+| Peak MiB: a standby; the leader | 582; 735, when it was stopped | 457; 685, when it was stopped |
+
+In the second run 876 of the 1,000 workers were connected, and they made 2,700 of the 5,000 calls a second, which took the leader 0.56 cores. So that machine cannot show whether half a core is reached.
+
+## The result
+
+The same 50 machines at 5447ebdf, one run, with the other changes of that hour:
+
+| | 850cc974 | 5447ebdf |
+|---|---|---|
+| First commit | 6.2 s | 3.9 s |
+| 9,000 calls a second | 10 s | 7 s |
+| Most cores of an etcd member during the start | 3.8 | 1.9 |
+| All events rechecked | 139 s | 65 s |
+| The leader's cores | 0.7 to 1.0 | 0.8 to 1.0 |
+
+Afterwards the lifetime of prefetched permits was doubled for 125 to 1,000 workers. With two real workers at the intervals of 300, the fetch and the recheck made 333 requests for a permit in place of 505, in one run each.
 
 ## What stands in the way
 
 - About 25 round trips in a row, 1.4 s, lie between the election and the first commit: the head, the admission of the endpoint, and the tests of each new filter shape, one task at a time. Imports take 0.7 to 1.1 s, and etcd's founding 0.5 to 1.4 s.
-- Apart from calls, the leader pays for each record, task and frame, and that profile is flat.
+- The leader is still nearly full with 300 workers, and in the last 10 s workers wait for it. Of the coordinators' samples, 27% are the event loop's native code, 7% Python's frames and TLS, 7% the recheck's leases, and 5% each reports and grants.
+  So the cost is for each frame, and each task, record and report has frames of its own.
+- With 1,000 workers the leader exceeds 512 MiB: 133 MiB are records, 118 the resident parts of 1,500 TLS buffers, and 65 the shared children. Smaller buffers need a TLS transport of our own.
 - The index process's 1,216 MiB need 240 storage nodes to reproduce, and were not profiled.
