@@ -17,6 +17,8 @@ Each one is a memory that only the log's return could end.
 | The leader inserted a block's settled logs into every later fetch, also into an operator's repair | The request discards the settled logs and repair counts of its records, and voids the running verification tasks |
 | While a repair had replaced one of two records, the settler copied the log back from the other | While a repair is pending, a log that no endpoint shows is not copied. The block is marked, and settled again afterwards |
 | A finding about an omitted log ended only when the endpoint served it | `FindingReview` ends it if no endpoint shows the log in 8 reads, the endpoint has the block, and the log is refuted, not stored, or under an operator's repair. A refuted log that is still stored gets its block marked |
+| A task that waited for the endpoint kept the log as a witness, and made the same finding again | The end of such a finding discards the running fetches |
+| `repair` refused a block that the finding had kept from being saved | On a stalled chain it takes any block through the head |
 | With one endpoint, receipts removed a log only if its transaction had another event of the sources | Receipts that the root or the bloom confirms also refute a log of any transaction with a receipt, and one far beyond the block's transactions (`drop_refuted_logs`) |
 | A block stayed refused after three repairs, until a failover | It gets one more every 10 minutes |
 | A recheck that had disputed a block withheld its level for good, if a block check had confirmed it in the recheck's place | The block's repair ends the dispute in every pass |
@@ -39,7 +41,7 @@ A generator of random faults (log, routes, the calls that have it, one or two en
 
 - "A marked block's log may be true and yet to be stored, so its finding stays." The mark waited for a refetch, which waited for the finding.
 - "Once the finding has ended, the recheck removes the refuted log." It had passed the block during the fault.
-- The last row of the table, which the second row had made likelier.
+- The waiting task's witness, the refused command, and the recheck's dispute, which the rule for a pending repair had made likelier.
 
 ## What remains
 

@@ -44,7 +44,11 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
         and max(record.first_block, first_block) <= end_block
         for record in replica.state.records.values()
     )
-    if definition is None or not (is_saved or (watermark is not None and last_block <= watermark)):
+    # A finding about a false log may keep its block from being saved, until a repair overrules it.
+    report = replica.state.head_report if replica.state.stall_reason and replica.state.tip else None
+    is_stalled = report is not None and last_block <= min(report.head_block, end_block)
+    is_served = watermark is not None and last_block <= watermark
+    if definition is None or not (is_saved or is_stalled or is_served):
         raise ChainfillError(f"--to-block {last_block} is above the watermark {watermark} of {chain_name}")
     required_block = watermark or 0
     request = RepairRequest(definition.key, None, first_block, last_block, command_id=secrets.token_hex(8))

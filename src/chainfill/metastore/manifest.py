@@ -181,7 +181,7 @@ class AddCheckpoint(Struct, frozen=True, array_like=True, tag=16):
 
 
 class DiscardFetches(Struct, frozen=True, array_like=True, tag=17):
-    """Raise the fetch epoch: an endpoint may have served another network to the running tasks."""
+    """Raise the fetch epoch: an endpoint may have served another network or a false log to running tasks."""
 
 
 class RejectLogs(Struct, frozen=True, array_like=True, tag=60):

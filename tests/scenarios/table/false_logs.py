@@ -32,6 +32,7 @@ FALSE_LOGS = {
     "creation_of_a_listed_transaction": replace(FALSE_CREATION, index=1, transaction_index=0),
 }
 """Receipts refute these."""
+EARLY_CREATION = replace(FALSE_LOGS["creation_of_a_listed_transaction"], block=5)
 SYSTEM_LOGS = {
     "system_event": replace(FALSE_EVENT, index=1, transaction_index=1),
     "system_creation": replace(FALSE_CREATION, index=1, transaction_index=1),
@@ -79,6 +80,15 @@ def withhold_receipts(read_count):
         Reply(None, Route.RECEIPTS),
     )
     return [During(Stage.RESTART, fault, seconds=30), Reply(None, Route.TRANSACTION_RECEIPT)]
+
+
+def add_to_queries(log, indexes):
+    """`indexes` selects among the queries of the block of `log`, in their order."""
+    counter = itertools.count()
+    return When(
+        lambda call: call.route in Route.LOGS and log.block in call.blocks and next(counter) in indexes,
+        add_log(log),
+    )
 
 
 def build_row(name, faults, expected=RECHECKED, **options):
@@ -143,6 +153,16 @@ ROWS = [
         [start_at_block_check(add_log(FALSE_CREATION)), NO_RECEIPTS],
         endpoint_options={"history_start_block": 0},
         **REPAIR,
+    ),
+    *(
+        build_row(
+            f"repair_ends_a_finding_about_an_unsaved_block_from_queries_{indexes.start}_to_{indexes.stop}",
+            [During(Stage.BACKFILL, add_to_queries(EARLY_CREATION, indexes), seconds=15), NO_RECEIPTS],
+            endpoint_options={"history_start_block": 0},
+            variants=WITH_ROOT,
+            repair_delay=20,
+        )
+        for indexes in (range(6), range(7, 12), range(15, 20), range(15, 45))
     ),
     build_row(
         "repair_keeps_the_events_of_pruned_blocks",

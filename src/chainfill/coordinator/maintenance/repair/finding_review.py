@@ -21,7 +21,7 @@ from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
 from chainfill.ingest.blocks.block_readings import BlockRoutes, list_readings, read_routes
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
+from chainfill.metastore.manifest import DiscardFetches, MarkWrongBlocks, RecordKind
 from chainfill.metastore.operations import Operation
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
@@ -122,6 +122,8 @@ class FindingReview:
                 self._planner.wrong_blocks.forget_blocks(log.block_number, log.block_number)
             if any(len(rows) >= log.log_count for rows in stored):
                 await self._committer.commit(partial(self._decide_mark, log.block_number))
+            if finding.history_start:  # A task that waits for the endpoint may have the log as a witness.
+                await self._committer.commit(lambda: [DiscardFetches()])
             label = clients[index].endpoint.label
             logger.warning("%s is admitted anew, since this rested on a false log: %s", label, finding.reason)
             clients[index].report(AdmissionReport(expired_findings=(finding,)))
