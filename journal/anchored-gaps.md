@@ -33,3 +33,32 @@ that takes a call for each block. In the real system, sentinel events make a spa
 | The gap's last confirmation ends at the log and has the full width, so it is the anchor | Chosen: 1,582 calls, 5.7% more than 0.2.0. With sentinel events 685 against 684 |
 
 Dense filters have no such gaps, and the same 7.1 and 7.4 calls in the model. The blocks of one range cap below the frontier are saved later than before.
+
+## The isolated log, with the recheck
+
+**It stays open for a boundary at any block, and is closed for round ones.** Take a log with no other log, of any contract, within a range cap above it. A provider that hides it differs from an honest one without it
+only in the queries that start between the boundary and the log. The log may lie in the boundary's block, so certainty takes a query from each block, or each block's header. With k evenly spaced starts for each range cap,
+a log at a random distance of under one cap stays hidden in 1/(2k) of the cases. Two reads give k = 2 at best.
+
+**Wrong guess.** The recheck did not have other starts here. Both reads, and the gap's confirmations, continued from the last log.
+
+Under a range cap the recheck's queries in a gap now start at each multiple of the first powers of 2 and of 10 that span 16 ranges: 8,192 and 10,000 under a cap of 500. Otherwise they start halfway between the first read's,
+as far as that takes no further query. This costs up to 2% of the queries of a quiet chain.
+
+Both bare cursors, with 10,000 blocks, a range cap of 500 and one boundary. Runs of 400, on fresh seeds, in which neither read noticed a loss:
+
+| Blocks per log | Boundary | Before | With the new starts | And with [provisional gaps](provisional-gaps.md) |
+|---|---|---|---|---|
+| 150 | Anywhere | 18 | 19 | 23 |
+| 600 | Anywhere | 53 | 47 | 50 |
+| 2,000 | Anywhere | 27 | 22 | 24 |
+| 600 | 8,192 or 10,000 | 54 | 0 | 0 |
+
+So for a boundary at any block the two changes cancel out. The whole system in virtual time, without roots or the block check, at 600 blocks per log and with a log placed up to 400 blocks behind the boundary:
+
+| Other contracts | Wrong reads in 24 runs, at 850cc974 | Now |
+|---|---|---|
+| A log every 3 blocks | 0 | 0 |
+| None | 7, of which 2 were repaired later | 5 |
+
+Where other contracts have logs, sentinel events show the boundary. Where none has, admission has no witness either.

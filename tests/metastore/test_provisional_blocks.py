@@ -1,5 +1,7 @@
 """No level serves a block whose first read has left confirmations to the recheck."""
 
+from pathlib import Path
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -16,11 +18,14 @@ from chainfill.metastore.manifest import (
     ProposeDefinition,
     RecordKind,
     RemoveRecords,
+    SetAssurance,
     SetBase,
 )
 from chainfill.metastore.operations import ActivateConfig, Append, FetchContext
+from chainfill.model.config import parse_config
 from chainfill.model.config.fingerprints import add_version
 from tests.metastore.test_assurance import (
+    CONFIG,
     DEFINITION,
     FETCHED,
     FINGERPRINTS,
@@ -97,6 +102,22 @@ def test_no_source_is_copied_from_provisional_blocks():
     timelines = list_timelines(state.pending_definition, RecordKind, [state.coverage])
     gap, _ = CopyPlanner(state).plan_copy(state.pending_definition, timelines, 100)
     assert gap[:2] == (0, 59)
+
+
+@pytest.mark.parametrize("blocks", ["start_block = 50", "end_block = 50"])
+def test_recheck_of_the_blocks_of_a_source_leaves_it_no_provisional_block(blocks):
+    text = CONFIG.replace('"] }', f'"], {blocks} }}')
+    definition = parse_config(text, Path()).chains["test"].definition
+    [source] = definition.sources
+    state = ChainState()
+    state.apply(1, [ProposeDefinition(definition), SetBase(BlockId(100, bytes(32)))])
+    record = ManifestEntry("provisional", RecordKind.EVENTS, 0, 100, b"", (source.fingerprint,))
+    context = FetchContext(state.definition.version, state.branch_epoch, 100)
+    assert commit(state, Append(record, context, is_provisional=True)) is None
+    assert state.assurance.get_first_provisional_block(source.fingerprint) == source.start_block
+    last_block = min(100, source.end_block)
+    apply_mutations(state, SetAssurance((source.fingerprint,), source.start_block, last_block, RECHECKED))
+    assert state.assurance.get_first_provisional_block(source.fingerprint) > 100
 
 
 def test_running_process_of_format_5_cannot_decode_the_checkpoint():

@@ -105,12 +105,7 @@ class Assurance:
         """Return the last block through which the saved events and children of `sources` have `level`."""
         if level is not AssuranceLevel.FETCHED:
             return self.get_prefix_end(LEVEL_MARKS[level], sources)
-        # A record may have blocks outside of a source's range, which no recheck reads.
-        ends = (
-            blocks.find_first_present(self._marks[RECHECKED_MARK].get_prefix_end(kind, source) + 1) - 1
-            for source, kind in product(sources, RecordKind)
-            if (blocks := self._marks[PROVISIONAL_MARK].get_blocks(kind, source.fingerprint))
-        )
+        ends = (self.get_first_provisional_block(source.fingerprint) - 1 for source in sources)
         return min([MAX_BLOCK, *ends])
 
     def collect_blocks(self, mark: str, sources: Iterable[Source]) -> BlockSet:
