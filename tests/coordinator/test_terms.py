@@ -3,13 +3,17 @@
 import asyncio
 import random
 import time
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from chainfill.coordinator.leadership.election import ClusterView, Election
 from chainfill.coordinator.leadership.placement import ChainGroup
+from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.coordinators import Member
+from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config import parse_config
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
@@ -56,13 +60,14 @@ class MemoryStore(MetadataStore):
 class Cluster:
     def __init__(self, loop, nodes):
         """`nodes` has the node of each coordinator, by its name."""
-        self.loop, items = loop, {}
+        self.loop, self.elections, items = loop, {}, {}
         self.stores = {name: MemoryStore(items) for name in nodes}
         self.views = {name: [ClusterView()] for name in nodes}
         self.tasks = [loop.create_task(self._run_election(*item)) for item in nodes.items()]
 
     async def _run_election(self, name, node):
         election = Election(Member(name, node, f"{name}-url", 1), self.views[name].append)
+        self.elections[name] = election
         election.groups = [ChainGroup(("test-1",))]
         await election.run(self.stores[name])
 
@@ -122,6 +127,27 @@ def test_outage_of_the_store_ends_no_term_and_only_suspends_the_permits(cluster)
     assert cluster.list_granting_names() == [assignment.name]
 
 
+@pytest.mark.parametrize(("outage_seconds", "is_refused"), [(2, False), (4, True)])
+def test_leader_commits_nothing_after_a_long_lapse_of_its_lease(cluster, outage_seconds, is_refused):
+    """It would take the time in which it made no call for the silence of its endpoints."""
+    [name] = cluster.list_granting_names()
+    is_interrupted = partial(cluster.elections[name].has_lapsed_since, cluster.views[name][-1].lapse_count)
+    for store in cluster.stores.values():
+        store.is_reachable = False
+    cluster.loop.run_for(outage_seconds)
+    assert is_interrupted() == is_refused
+    for store in cluster.stores.values():
+        store.is_reachable = True
+    cluster.loop.run_for(2)
+
+    append = CommitLog(cluster.stores[name], "test-1").append(
+        Leadership(1, {}, False, is_interrupted), 1, b"entry"
+    )
+    with pytest.raises(NotLeaderError) if is_refused else nullcontext():
+        cluster.loop.run_until_complete(append)
+    assert cluster.list_granting_names() == [name]
+
+
 def test_store_that_becomes_slow_for_the_leader_alone_moves_nothing(cluster):
     [assignment] = cluster.list_assignments()
     for latency in 0.3, 0.6, 1.0, 1.5:
@@ -145,7 +171,6 @@ def test_coordinators_of_one_node_do_not_take_the_store_from_each_other(virtual_
 def test_no_permit_is_granted_between_the_end_of_a_lease_and_its_renewal(virtual_loop):
     async def check_permits():
         permits = LocalPermitSource(parse_config(CONFIG, Path()).chains)
-        start_time = permits.read_lease_clock()
         permits.renew_lease(time.monotonic() + 1)
         await permits.acquire(PermitRequest("test", HEAD_PRIORITY))
         await asyncio.sleep(2)
@@ -156,7 +181,6 @@ def test_no_permit_is_granted_between_the_end_of_a_lease_and_its_renewal(virtual
         permits.renew_lease(time.monotonic() + 1)
 
         await asyncio.wait_for(request, 0.1)
-        assert permits.read_lease_clock() - start_time == pytest.approx(1, abs=0.1)
         permits.close()
 
     virtual_loop.run_until_complete(check_permits())

@@ -1,7 +1,8 @@
-"""A leader whose heartbeats do not reach the metadata store makes no calls, and keeps its term."""
+"""A leader without a lease makes no calls. It then starts its chain anew, in the same term."""
 
 import contextlib
 import re
+import signal
 import sqlite3
 import time
 
@@ -11,6 +12,10 @@ from tests.harness.ground_truth import assert_matches_ground_truth
 SETTINGS = {"chain.block_time": 1, "chain.reorg_interval": 0, "provider.max_block_range": 500}
 CALL_SECONDS = 3
 """For the calls that already have a permit."""
+
+
+def list_started_terms(indexer):
+    return re.findall(r"leads term (\d+)", indexer.process.read_log())
 
 
 def test_leader_makes_no_call_without_a_lease_and_then_continues_its_term(testbed):
@@ -30,4 +35,19 @@ def test_leader_makes_no_call_without_a_lease_and_then_continues_its_term(testbe
 
     indexer.wait_for_head()
     assert_matches_ground_truth(indexer, chain)
-    assert indexer.process.read_log().count("leads term") == 1
+    assert set(terms := list_started_terms(indexer)) == {"1"} and len(terms) > 1
+
+
+def test_paused_leader_discards_what_it_has_concluded_about_its_endpoints(testbed):
+    simulator = testbed.start_simulator("small", SETTINGS, scale=0.1)
+    indexer = testbed.start_indexer(simulator.config_path, "run", worker_count=1)
+    indexer.wait_for_head()
+    start_count = len(list_started_terms(indexer))
+
+    indexer.signal_processes("coordinator", None, signal.SIGSTOP)
+    time.sleep(MAX_TAKEOVER_SECONDS + CALL_SECONDS)
+    head_block = simulator.chain.get_status()["head_block"]
+    indexer.signal_processes("coordinator", None, signal.SIGCONT)
+
+    indexer.wait_for_watermark(head_block)
+    assert set(terms := list_started_terms(indexer)) == {"1"} and len(terms) > start_count

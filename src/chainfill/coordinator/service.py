@@ -7,6 +7,8 @@ import logging
 import secrets
 import sys
 from collections.abc import Coroutine
+from functools import partial
+from operator import attrgetter
 from typing import NamedTuple
 
 from aiohttp import web
@@ -73,6 +75,7 @@ class _Role(NamedTuple):
     release_fence: bytes = b""
     chain: ChainConfig | None = None
     endpoint_labels: tuple[str, ...] = ()
+    lapse_count: int = 0
 
 
 class Coordinator:
@@ -181,7 +184,8 @@ class Coordinator:
         self._resources.permits.renew_lease(view.lease_end_time)
         self._dispatcher.renewal_time = view.renewal_time
         self._update_dispatcher_state()
-        if (view.release_fence, view.table.revision) != (previous.release_fence, previous.table.revision):
+        get_version = attrgetter("release_fence", "table.revision", "lapse_count")
+        if get_version(view) != get_version(previous):
             self._has_changes.set()
 
     def _update_dispatcher_state(self) -> None:
@@ -212,7 +216,9 @@ class Coordinator:
             if (assignment.name, assignment.incarnation) == (self._settings.name, self._incarnation):
                 chain = self._chains.get(key)
                 labels = list_endpoint_labels(chain) if chain else ()
-                roles[key] = _Role(assignment, self._view.release_fence, chain, labels)
+                roles[key] = _Role(
+                    assignment, self._view.release_fence, chain, labels, self._view.lapse_count
+                )
         return roles
 
     async def _update_roles(self, election: Election, group: asyncio.TaskGroup) -> None:
@@ -230,7 +236,7 @@ class Coordinator:
             self._has_changes.set()
             return
         for key, role in added.items():
-            self._roles[key] = role, group.create_task(self._create_role(key, role))
+            self._roles[key] = role, group.create_task(self._create_role(key, role, election))
 
     async def _prepare_terms(self) -> bool:
         """Return whether the config is current, so that no term starts with an earlier one than the last."""
@@ -245,11 +251,13 @@ class Coordinator:
             return False
         return self._config is self._active.config
 
-    def _create_role(self, chain_key: str, role: _Role) -> Coroutine[None, None, None]:
+    def _create_role(self, chain_key: str, role: _Role, election: Election) -> Coroutine[None, None, None]:
         if role.assignment is None:
             return self._cache.follow_chain(chain_key)
         conditions = {LEADER_KEY: role.release_fence, **build_fence(chain_key, role.assignment.term)}
-        term = Term(chain_key, role.chain, Leadership(role.assignment.term, conditions), self._resources)
+        is_interrupted = partial(election.has_lapsed_since, role.lapse_count)
+        leadership = Leadership(role.assignment.term, conditions, is_interrupted=is_interrupted)
+        term = Term(chain_key, role.chain, leadership, self._resources)
         return self._run_term(term, role.assignment.is_handover)
 
     async def _run_term(self, term: Term, is_handover: bool) -> None:

@@ -254,7 +254,7 @@ class CommitLog:
     ) -> None:
         """Repeat a fenced transaction until its outcome is known, which `outcome_key` of `puts` shows."""
         puts, is_retry = add_log_checksums(puts), False
-        while not leadership.has_ended:
+        while not (leadership.has_ended or leadership.is_interrupted()):
             try:
                 fenced = {**leadership.conditions, **conditions}
                 if await (

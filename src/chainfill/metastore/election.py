@@ -9,7 +9,7 @@ it changes only with the release, so a leader of such a release and the chains' 
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -55,6 +55,8 @@ class Leadership:
     conditions: Mapping[str, bytes]
     """The fence: every transaction of the leader includes these conditions."""
     has_ended: bool = False
+    is_interrupted: Callable[[], bool] = lambda: False
+    """Tells whether the leader has gone without its lease, so that what it has concluded since is void."""
 
 
 def encode_resignation(record: bytes | None) -> bytes:

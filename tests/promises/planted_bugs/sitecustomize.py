@@ -29,7 +29,7 @@ def remove_fencing():
     write, decide_roles = CommitLog._write, Coordinator._decide_roles
 
     async def write_unconditionally(log, leadership, conditions, *arguments):
-        leadership.conditions = {}
+        leadership.conditions, leadership.is_interrupted = {}, lambda: False
         await write(log, leadership, {}, *arguments)
 
     def keep_terms(coordinator):

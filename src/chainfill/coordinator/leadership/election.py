@@ -43,6 +43,11 @@ logger = logging.getLogger(__name__)
 MAX_BLOCKED_ROUNDS = 12
 """Rounds are counted and not timed, so that a pause of the whole process is no blockage."""
 RESIGN_TIMEOUT_SECONDS = 0.5
+MAX_LAPSE_SECONDS = 1.5
+"""A leader takes time without answers for the silence of its endpoints, and then stops waiting for them.
+
+So after this long without a lease, in which it could make no call, it restarts its chains in the same terms.
+"""
 
 
 @dataclass(frozen=True)
@@ -61,6 +66,12 @@ class ClusterView:
     """When the last heartbeat that precedes `table` was sent."""
     lease_end_time: float = -math.inf
     """From then on the other members may take this one's chains without its knowledge."""
+    lapse_count: int = 0
+    """How often the lease was renewed over `MAX_LAPSE_SECONDS` after its end."""
+
+    def count_lapses(self, now: float) -> int:
+        """Including one that still lasts."""
+        return self.lapse_count + (now > self.lease_end_time + MAX_LAPSE_SECONDS)
 
     def is_outdated(self, now: float) -> bool:
         return now - self.renewal_time > RENEWAL_TIMEOUT_SECONDS
@@ -98,6 +109,10 @@ class Election:
                 has_warned = False
                 await self._wait_for_next_round(store)
 
+    def has_lapsed_since(self, lapse_count: int) -> bool:
+        """Called on the main loop, whose own view may be older, as right after a pause of the process."""
+        return self._view.count_lapses(time.monotonic()) != lapse_count
+
     async def resign(self, store: MetadataStore) -> None:
         """Let the others take over at once. If the store is unavailable, they do after the timeout."""
         with contextlib.suppress(MetadataUnavailableError, TimeoutError):
@@ -129,9 +144,17 @@ class Election:
         members = [decode_member(value) for key, value in items.items() if key.startswith(MEMBER_PREFIX)]
         self._placement.observe_members(members, time.monotonic(), heartbeat_seconds)
         table = await self._update_table(store, fence, items)
-        shares, lease_end_time = self._view.account_shares, start_time + member.lease_seconds
         self._publish_view(
-            ClusterView(fence, table, members, heartbeat_seconds, shares, start_time, lease_end_time)
+            ClusterView(
+                fence,
+                table,
+                members,
+                heartbeat_seconds,
+                self._view.account_shares,
+                start_time,
+                start_time + member.lease_seconds,
+                self._view.count_lapses(time.monotonic()),
+            )
         )
         await self._shares.update_shares(store, items.get(SHARES_KEY), members, self._publish_shares)
 

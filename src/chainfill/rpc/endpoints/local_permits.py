@@ -43,7 +43,6 @@ class LocalPermitSource:
         self._is_dispatch_imminent = False
         self._is_closed = False
         self._lease_end_time = math.inf
-        self._suspended_seconds = 0.0
 
     @property
     def is_suspended(self) -> bool:
@@ -52,14 +51,8 @@ class LocalPermitSource:
 
     def renew_lease(self, end_time: float) -> None:
         """Grant permits only until `end_time`, a monotonic time. Later requests wait for a renewal."""
-        now = time.monotonic()
-        self._suspended_seconds += max(0.0, now - self._lease_end_time)
-        self._lease_end_time = max(end_time, now)
+        self._lease_end_time = end_time
         self._request_dispatch()
-
-    def read_lease_clock(self) -> float:
-        """Return seconds that do not advance during a suspension, in which no endpoint can answer."""
-        return min(time.monotonic(), self._lease_end_time) - self._suspended_seconds
 
     def add_chain(self, config: ChainConfig, saved_state: bytes | None) -> None:
         self._pool.add_chain(config, saved_state, self._loop.time())
