@@ -84,7 +84,7 @@ among all endpoints. Tying tasks to endpoints would save it, but a task could th
 A live chain with nothing to verify searched for tasks twice a second, rebuilt its progress each second, and ran five polling loops. These now wait for an event, or for 2 to 5 s.
 In a profile of one chain over 200 s of virtual time, the planner, its progress and those loops fell from 4.1 s to 0.6 s, with the profiler's overhead.
 
-A task holds 32 bytes for each stored log, a hash and its block, and no rows. The filters of a plan therefore need no merging.
+A task holds [20 bytes](recheck-data-path.md) for each stored log, a hash, its block and its position, and no rows. The filters of a plan therefore need no merging.
 
 ## Repairs
 
