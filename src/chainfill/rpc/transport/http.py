@@ -40,8 +40,8 @@ MAX_RESPONSE_BYTES = 64 << 20
 INDIVISIBLE_SIZE_FACTOR = 32
 """The response to a request that cannot be divided may be this much larger: 2 GiB, or over 2 billion gas."""
 RECEIVE_BUDGET_BYTES = 48 << 20
-BLOCK_READ_BUDGET_BYTES = 112 << 20
-"""For each URL, so that one that hangs holds up no other."""
+BLOCK_READ_BUDGET_BYTES = 64 << 20
+"""For each URL, so that one that hangs holds up no other. A read peaks at about twice its share."""
 CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the additional rows that the parser needs for one chunk."""
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
