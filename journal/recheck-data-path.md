@@ -15,9 +15,9 @@ Shares of three workers' py-spy samples, one run each of 30 million events. A wo
 |---|---|---|---|
 | Read the segment | 5.2% | 0.5 to 1.0% | 10: one copy and a checksum of 57 bytes |
 | Decode | 3.8% | 4.5% | 75 to 87: the kernel alone |
-| Hash the stored rows | 3.2% | 2.0% | 32: the kernel alone |
-| Divide them among the filters, list blocks and timestamps | 5.3% | 2.4% | 20 to 28 |
-| **Stored rows in all** | 17.5% | 9.5% | About 150, or 7% |
+| Hash the stored rows | 3.2% | 1.8% | 32: the kernel alone |
+| Divide them among the filters, list blocks and timestamps | 5.3% | 3.2% | 20 to 28 |
+| **Stored rows in all** | 17.5% | About 10% | About 150, or 7% |
 | Select and hash a response's rows | 8.0% | 5.0% | About 80 |
 | Compare, and review the plan | 3.0% | 3.1% | |
 
@@ -62,7 +62,13 @@ Together, on 850cc974 with only these changes, in three alternating pairs with f
 | Wall s | 30.2, 30.4, 29.8 | 29.1, 27.0, 28.2 |
 | A worker's peak, MiB | 434, 429, 440 | 436, 393, 410 |
 
-So a worker gains 8%, where the profile's shares promise 11%.
+So a worker gains 8%, where the profile's shares promise about 10%.
+
+With the planner's and the other changes of that time, `--mode run` took 18.8 and 19.4 s against 24.5 and 27.1, and 77 and 81 CPU seconds against 80 and 92. The profile `demo`, with 5.5 million events,
+took 7.2, 7.4 and 6.3 s against 7.7 each time.
+
+**The targets of 22 s and 240 CPU seconds for 81 million events are missed.** On a quiet AMD machine with 15 workers, 62ad4d79 took 28 to 39 s and 310 to 326 CPU seconds, against 37 to 45 s and 323 to 388 for 0.2.0.
+The workers' 244 to 255 CPU seconds were unchanged there. No profile was taken on that machine, so the cause is unknown. Six workers on the Intel machine took 186 for the same events.
 
 ## The hash
 
