@@ -35,8 +35,19 @@ One run each, on a loaded machine, so compare the calls. All digests were exact.
 | A request prefers the endpoint of the last permit, unless the other has been idle for half of the last 0.5 s | 7101 | 3.45 | 3.31 | 1.52 |
 | Only a used response moves a task. The first retry and a gap's confirmations stay. Another endpoint serves after 0.4 s of idleness (half the chain) | 11 | | 3.07 | 1.26 |
 | After 1 s. An idle endpoint gets a new task, although requests wait for the other. Reports every 3 s | 12 | 2.93 | 2.74 | |
+| The same, with other changes to the recheck's queries and to the start | 7101 | 3.01 | 2.74 | 1.09 |
 
 - **Wrong guess: a move is cheap,** a response for each filter. The filter with the rare events runs far ahead, so one move voided about 40 calls. A split costs about 5.
 - **Two of three moves were checks.** The repetition of a count asks the endpoint that had served it, and the cross-check asks the other one. Each took the task along.
 - **The scheduler started no task** while three requests waited, and the recheck's always did on one endpoint. So moves were the only way to use the other.
 - An endpoint that has fetched the events but not the children rechecks only creation events. Such a task ignores the row limit.
+
+## What stands between 3.0 and the target of 2.3
+
+In the last run the calls over the floor were 1.34 for the first read with its checks, 1.09 for the recheck, 0.21 for the head and the checks of the network, and 0.08 for admission, most of it the cross-check.
+The other 0.27 of the time is the start, the tail and the pauses after 401 refusals. Under `"fetched"` the row takes 1.5, so 2.6 is the least that this first read allows.
+It could leave its checks to the other endpoint's read only if that one is the honest one, which is unknown.
+
+## Faults
+
+`python -m benchmarks.virtual_faults`, before and after on the same seeds: `--runs 60 --seed 880100` had 54 right and 6 rightly stalled runs both times. `--rare --runs 20 --seed 880200` had 9 right, 8 rightly repaired and 3 rightly stalled ones both times.
