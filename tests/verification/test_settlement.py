@@ -38,14 +38,7 @@ CASES = {
     "one_endpoint_removes_no_listed_log": ([A, B], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A, B]),
     "root_refuses_a_listed_log": ([A], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A]),
     "one_endpoint_removes_no_system_log": ([A, SYSTEM], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, SYSTEM]),
-    "root_removes_a_log_far_beyond_the_block": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A]),
-    "root_keeps_that_log_while_it_is_shown": (
-        [A, FALSE],
-        [(0, QUERY, [A, FALSE]), (0, PROVEN, [A])],
-        [A, FALSE],
-    ),
-    "root_keeps_that_log_without_a_query": ([A, FALSE], [(0, PROVEN, [A])], [A, FALSE]),
-    "unconfirmed_receipts_keep_that_log": ([A, FALSE], [(0, QUERY, [A]), (0, CONSISTENT, [A])], [A, FALSE]),
+    "one_endpoint_removes_no_unlisted_log": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, FALSE]),
     "root_allows_a_system_log": (
         [A],
         [(0, QUERY, [A]), (0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])],
@@ -117,13 +110,13 @@ def test_chain_with_system_logs_keeps_them_but_no_log_far_beyond_the_block():
     [
         (PROVEN, True, True, False, True),
         (PROVEN, False, False, True, False),
-        (Consistent(True), False, False, False, True),
+        (Consistent(True), False, False, False, False),
         (Consistent(True), True, False, False, False),
         (Consistent(True), False, True, False, False),
         (Consistent(False), False, False, False, False),
     ],
 )
-def test_receipt_removes_a_log_only_with_the_root_or_the_bloom(
+def test_receipt_removes_a_log_only_with_the_root(
     verdict, is_in_bloom, is_shown, has_logs_outside_root, is_removed
 ):
     served = build_batch([A])

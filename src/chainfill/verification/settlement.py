@@ -6,8 +6,8 @@
    endpoint that shows it lack it, and so does every route of another endpoint.
 3. Of two versions of one transaction's logs, one wins only if every endpoint that answers has served it.
    Otherwise the block is undecided.
-4. A log that nothing shows any more may have been pruned. It is false if complete receipts refute it: the
-   block has no such transaction, or the root or the bloom excludes it from the receipt of its transaction.
+4. A log that nothing shows any more may have been pruned. It is false if the root excludes it from the
+   receipt of its transaction.
 """
 
 from collections.abc import Iterable, Sequence
@@ -22,7 +22,6 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_comparison import match_any_hash, merge_responses
-from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.rpc.validation import sort_logs
 from chainfill.verification.comparison import have_same_logs
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
@@ -60,7 +59,7 @@ def settle_block(
 ) -> Settled | Undecided:
     """`stored` and all `readings` must be sorted, and of the same block hash."""
     queried = [reading for reading in readings if reading.verdict is None]
-    kept, readings = drop_refuted_logs(stored, readings, header, has_logs_outside_root)
+    kept, readings = drop_refuted_logs(stored, readings, has_logs_outside_root)
     proven = next((reading.logs for reading in readings if isinstance(reading.verdict, Proven)), None)
     endpoint_count = len({reading.endpoint_index for reading in readings})
     try:
@@ -89,18 +88,21 @@ def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
 
 
 def drop_refuted_logs(
-    stored: LogBatch, readings: Sequence[Reading], header: BlockHeader | None, has_logs_outside_root: bool
+    stored: LogBatch, readings: Sequence[Reading], has_logs_outside_root: bool
 ) -> tuple[LogBatch, list[Reading]]:
-    """Return `stored` and `readings` without the logs that the receipts among `readings` refute."""
-    receipts = [item for item in readings if has_exact_receipts(item)]
-    if header is None or not receipts or all(item.verdict is not None for item in readings):
+    """Return `stored` and `readings` without the logs that the proven receipt of their transaction lacks.
+
+    With `has_logs_outside_root` a receipt may be that of a system transaction, to which no root commits.
+    """
+    receipts = next((item for item in readings if isinstance(item.verdict, Proven)), None)
+    if receipts is None or has_logs_outside_root or all(item.verdict is not None for item in readings):
         return stored, list(readings)
-    current = [item.logs for item in readings if isinstance(item.verdict, Proven | Consistent | None)]
+    hashes = np.frombuffer(receipts.transaction_hashes, "V32")
 
     def drop_logs(logs: LogBatch) -> LogBatch:
-        is_shown = np.any([match_any_hash(logs, other) >= 0 for other in current], axis=0)
-        masks = [_find_refuted_logs(logs, is_shown, item, header, has_logs_outside_root) for item in receipts]
-        return logs.take(~np.any(masks, axis=0)) if np.any(masks) else logs
+        has_receipt = np.isin(logs.transaction_hash.view("V32").ravel(), hashes)
+        is_refuted = has_receipt & (match_any_hash(logs, receipts.logs) < 0)
+        return logs.take(~is_refuted) if is_refuted.any() else logs
 
     return drop_logs(stored), [
         item if has_exact_receipts(item) else item._replace(logs=drop_logs(item.logs)) for item in readings
@@ -111,32 +113,6 @@ def has_exact_receipts(reading: Reading) -> bool:
     """Tell whether the header's root or bloom confirms them, which it does not for pruned ones."""
     verdict = reading.verdict
     return isinstance(verdict, Proven) or (isinstance(verdict, Consistent) and verdict.is_bloom_confirmed)
-
-
-def _find_refuted_logs(
-    logs: LogBatch,
-    is_shown: NDArray[np.bool_],
-    receipts: Reading,
-    header: BlockHeader,
-    has_logs_outside_root: bool,
-) -> NDArray[np.bool_]:
-    """Only the root overrules a reading that still has the log, for which `is_shown` is set."""
-    is_lacked = match_any_hash(logs, receipts.logs) < 0
-    if not is_lacked.any():
-        return is_lacked
-    hashes = np.frombuffer(receipts.transaction_hashes, "V32")
-    has_receipt = np.isin(logs.transaction_hash.view("V32").ravel(), hashes)
-    # Neither the root nor the bloom commits to the receipt of a system transaction.
-    is_excluded = has_receipt & (not has_logs_outside_root)
-    if not isinstance(receipts.verdict, Proven):
-        bloom = int.from_bytes(header.logs_bloom or b"")
-        unset_bits = (compute_logs_bloom(logs.take(np.array([row]))) & ~bloom for row in range(len(logs)))
-        is_excluded &= (
-            np.array(list(map(bool, unset_bits))) & _find_listed_transactions(logs, header) & ~is_shown
-        )
-    may_exist = has_receipt | _find_listed_transactions(logs, header) | _find_possible_indexes(logs, header)
-    is_absent = ~(may_exist | is_shown) & (header.transaction_count is not None)
-    return is_lacked & (is_excluded | is_absent)
 
 
 def _find_listed_transactions(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:

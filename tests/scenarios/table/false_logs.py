@@ -26,14 +26,15 @@ FALSE_CREATION = replace(FALSE_EVENT, address=FACTORY, topics=(CREATION_TOPIC,))
     data=f"0x{'01' + 'd0' * 19:0>64}"
 )
 FALSE_LOGS = {
-    "event_of_no_transaction": FALSE_EVENT,
-    "creation_of_no_transaction": FALSE_CREATION,
     "event_of_a_listed_transaction": replace(FALSE_EVENT, index=1, transaction_index=0),
     "creation_of_a_listed_transaction": replace(FALSE_CREATION, index=1, transaction_index=0),
 }
-"""Receipts refute these."""
-EARLY_CREATION = replace(FALSE_LOGS["creation_of_a_listed_transaction"], block=5)
+"""The root refutes these."""
+LISTED_EVENT, LISTED_CREATION = FALSE_LOGS.values()
+EARLY_CREATION = replace(LISTED_CREATION, block=5)
 SYSTEM_LOGS = {
+    "event_of_no_transaction": FALSE_EVENT,
+    "creation_of_no_transaction": FALSE_CREATION,
     "system_event": replace(FALSE_EVENT, index=1, transaction_index=1),
     "system_creation": replace(FALSE_CREATION, index=1, transaction_index=1),
 }
@@ -100,7 +101,7 @@ RESTART = {"restart_block": 390}
 
 ROWS = [
     *(
-        build_row(f"{name}_is_refuted", [During(Stage.BACKFILL, add_log(log))], **RESTART)
+        build_row(f"{name}_is_refuted", [During(Stage.BACKFILL, add_log(log))], variants=WITH_ROOT, **RESTART)
         for name, log in FALSE_LOGS.items()
     ),
     build_row(
@@ -130,9 +131,16 @@ ROWS = [
     *(
         build_row(f"finding_about_{name}_ends", [end_at_examination(log)], min_hold_seconds=20, **options)
         for name, log, options in (
-            ("a_refuted_event", FALSE_EVENT, {}),
-            ("a_refuted_creation", FALSE_CREATION, {}),
-            ("a_refuted_creation_of_an_earlier_leader", FALSE_CREATION, {"restart_delays": (14,)}),
+            ("a_refuted_event", LISTED_EVENT, {"variants": WITH_ROOT}),
+            ("a_refuted_creation", LISTED_CREATION, {"variants": WITH_ROOT}),
+            (
+                "a_refuted_creation_of_an_earlier_leader",
+                LISTED_CREATION,
+                {"variants": WITH_ROOT, "restart_delays": (14,)},
+            ),
+            ("a_repaired_event_of_no_transaction", FALSE_EVENT, REPAIR),
+            ("a_repaired_creation_of_no_transaction", FALSE_CREATION, REPAIR),
+            ("a_repaired_creation_of_a_listed_transaction", LISTED_CREATION, REPAIR),
             ("a_repaired_event", SYSTEM_LOGS["system_event"], REPAIR),
             ("a_repaired_creation", SYSTEM_LOGS["system_creation"], REPAIR),
         )

@@ -4,8 +4,8 @@ Rules:
 
 - An operator's repair overrules all that verification has read of its blocks before.
 - An endpoint's own probe ends a finding once the omitted log is served. A false log never is. So a finding
-  also ends if no endpoint shows its log, its endpoint has the block, and the store lacks the log, receipts
-  refute it, or an operator's repair of the block is pending. The endpoint is then admitted anew.
+  also ends if no endpoint shows its log, its endpoint has the block, and the store lacks the log, the root
+  refutes it, or an operator's repair of the block is pending. The endpoint is then admitted anew.
 """
 
 import asyncio
@@ -35,6 +35,7 @@ from chainfill.rpc.reference_logs import build_reference_filter
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.record_content import read_block_rows
 from chainfill.verification.settlement import Reading, drop_refuted_logs, has_exact_receipts
+from chainfill.verification.verdicts import Proven
 
 logger = logging.getLogger(__name__)
 
@@ -173,9 +174,11 @@ class FindingReview:
             return False
         has_outside_logs = bool(client.limits.profile and client.limits.profile.has_logs_outside_root)
         is_saved = all(number <= (state.get_saved_block(item) or -1) for item in state.definitions)
-        if has_outside_logs and (not is_saved or state.assurance.has_wrong_block(number, number)):
+        # Without a root, the profile rarely learns that the chain has system logs.
+        may_be_outside = has_outside_logs or not any(isinstance(item.verdict, Proven) for item in readings)
+        if may_be_outside and (not is_saved or state.assurance.has_wrong_block(number, number)):
             return False  # It may be a system log that is yet to be stored.
-        kept = (drop_refuted_logs(rows, readings, header, has_outside_logs)[0] for rows in stored)
+        kept = (drop_refuted_logs(rows, readings, has_outside_logs)[0] for rows in stored)
         return all(len(rows) < log.log_count for rows in kept)
 
 
