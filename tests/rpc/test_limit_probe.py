@@ -151,7 +151,7 @@ async def test_no_retest_outlives_the_stop_of_its_probe():
         await fetch_keys(client, 0, 999, WIDE_DEFINITION)
         names = "_retest_limit", "_run_search"
         tasks = [task for task in asyncio.all_tasks() if task.get_coro().__name__ in names]
-        await client.transport.stop_limit_probes(client.chain.endpoints)
+        await client.transport.stop_background_tasks(client.chain.endpoints)
         assert tasks and all(task.done() for task in tasks)
 
 

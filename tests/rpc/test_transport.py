@@ -332,9 +332,8 @@ async def test_stalled_bodies_of_one_endpoint_do_not_block_another(monkeypatch):
 
     async with RawTestServer(respond) as server, RpcTransport() as transport:
         for _ in range(3):
-            transport.start_background_task(
-                transport.post(Endpoint(str(server.make_url("/stalled")), ""), b"{}", 30)
-            )
+            endpoint = Endpoint(str(server.make_url("/stalled")), "")
+            transport.start_background_task(endpoint, transport.post(endpoint, b"{}", 30))
         await stalled.wait()
         response = await asyncio.wait_for(
             transport.post(Endpoint(str(server.make_url("/")), ""), b"{}", 30), 30

@@ -109,7 +109,7 @@ class Term:
             )
             permits.add_chain(chain, await endpoint_state.read_state())
             stack.callback(permits.remove_chain, name)
-            stack.push_async_callback(resources.transport.stop_limit_probes, chain.endpoints)
+            stack.push_async_callback(resources.transport.stop_background_tasks, chain.endpoints)
             resources.apply_account_shares()
             leader = ChainLeader(
                 chain,

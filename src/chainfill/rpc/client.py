@@ -251,7 +251,8 @@ class ChainClient:
         request.is_log_query = admit_endpoint is not None
         while (permit := await self._permits.acquire(request)).probe_from_block is not None:
             self.transport.start_background_task(
-                self._probe_endpoint(permit, permit.probe_from_block, admit_endpoint)
+                self.chain.endpoints[permit.endpoint_index],
+                self._probe_endpoint(permit, permit.probe_from_block, admit_endpoint),
             )
         self.limits[permit.endpoint_index] = permit.limits
         self.call_count += permit.call_count * request.is_log_query

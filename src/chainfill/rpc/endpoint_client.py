@@ -202,7 +202,7 @@ class EndpointClient:
             self.head_listener(self._endpoint_index, head, start_time)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        self._transport.start_background_task(coroutine)
+        self._transport.start_background_task(self.endpoint, coroutine)
 
     def reserve_block_read(self) -> contextlib.AbstractAsyncContextManager[None]:
         return self._transport.reserve_block_read(self.endpoint)

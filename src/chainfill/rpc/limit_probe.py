@@ -106,11 +106,6 @@ class LimitProbe:
         if self._search is not None and self._suspect_signature not in (None, NO_RESPONSE.signature):
             await asyncio.wait([self._search])
 
-    async def stop(self) -> None:
-        """End the search and the retests, which need permits."""
-        tasks = [task for task in (self._search, *self._retests.values()) if task and task.cancel()]
-        await asyncio.gather(*tasks, return_exceptions=True)
-
     async def _run_search(self, request: FailedRequest, shape: RequestShape) -> None:
         try:
             boundary = await self._find_boundary(request, shape)

@@ -136,7 +136,7 @@ class Worker:
             await self._active.refresh()
         current = {chain.definition.key: chain for chain in self._active.config.chains.values()}
         outdated = {
-            key: chain.definition.name
+            key: chain
             for key, chain in self._chains.items()
             if key not in current or (key in chain_keys and current[key].endpoints != chain.endpoints)
         }
@@ -145,8 +145,9 @@ class Worker:
             del self._chains[key]
         if self._cancelled_tasks:  # They send their last reports.
             await asyncio.wait(self._cancelled_tasks, timeout=CANCEL_TIMEOUT_SECONDS)
-        for name in outdated.values():
-            self._link.unsaved_findings.pop(name, None)
+        for chain in outdated.values():
+            await self._resources.transport.stop_background_tasks(chain.endpoints)
+            self._link.unsaved_findings.pop(chain.definition.name, None)
 
     def build_join(self, offer: LeadChain) -> tuple[JoinChain, list[TaskStatus]] | None:
         key, chain = offer.chain, self._active.config.chains.get(offer.name)

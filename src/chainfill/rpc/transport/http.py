@@ -7,10 +7,11 @@ incomplete bodies. See journal/receiving-responses.md.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Coroutine, Iterable
+from collections.abc import AsyncIterator, Collection, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
+from functools import partial
 from typing import Any, NamedTuple, Self
 
 from isal.igzip_lib import DECOMP_GZIP, IgzipDecompressor, IsalError
@@ -267,6 +268,15 @@ def _parse_retry_after(value: str, server_date: str) -> float:
     return float(value) if value.replace(".", "", 1).isdecimal() else 0.0
 
 
+class _LimitProbes(dict[Endpoint, LimitProbe]):
+    def __init__(self, transport: "RpcTransport") -> None:
+        self._transport = transport
+
+    def __missing__(self, endpoint: Endpoint) -> LimitProbe:
+        self[endpoint] = LimitProbe(partial(self._transport.start_background_task, endpoint))
+        return self[endpoint]
+
+
 class RpcTransport:
     """One per process. Use it as an async context manager."""
 
@@ -275,12 +285,12 @@ class RpcTransport:
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._links: dict[Endpoint, _Link] = {}
         self._buffer = ReceiveBuffer()
-        self._background_tasks: set[asyncio.Task[None]] = set()
+        self._background_tasks: dict[asyncio.Task[None], Endpoint] = {}
         self.range_hangs: defaultdict[Endpoint, RandomHangs] = defaultdict(RandomHangs)
         self.hedgers = defaultdict[tuple[Endpoint, object], Hedger](Hedger)
         """By endpoint and kind of request."""
         self.recent_receipts = RecentReceipts()
-        self.limit_probes = defaultdict[Endpoint, LimitProbe](lambda: LimitProbe(self.start_background_task))
+        self.limit_probes = _LimitProbes(self)
 
     @property
     def lacks_memory(self) -> bool:
@@ -300,16 +310,20 @@ class RpcTransport:
             link.connections.close()
         await asyncio.sleep(0)  # The event loop closes the sockets.
 
-    async def stop_limit_probes(self, endpoints: Iterable[Endpoint]) -> None:
-        """Call before the pool forgets the chain of `endpoints`."""
-        probes = [self.limit_probes.pop(endpoint, None) for endpoint in endpoints]
-        await asyncio.gather(*(probe.stop() for probe in probes if probe is not None))
+    async def stop_background_tasks(self, endpoints: Collection[Endpoint]) -> None:
+        """Call before the pool forgets or renumbers `endpoints`, which the tasks' reports name by index."""
+        for endpoint in endpoints:
+            self.limit_probes.pop(endpoint, None)
+        tasks = [task for task, item in self._background_tasks.items() if item in endpoints and task.cancel()]
+        await asyncio.gather(*tasks, return_exceptions=True)
 
-    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        """Run `coroutine` until it ends or the transport closes."""
+    def start_background_task(
+        self, endpoint: Endpoint, coroutine: Coroutine[Any, Any, None]
+    ) -> asyncio.Task[None]:
+        """Run `coroutine` until it ends, the tasks of `endpoint` are stopped, or the transport closes."""
         task = asyncio.create_task(coroutine)
-        self._background_tasks.add(task)
-        task.add_done_callback(self._background_tasks.discard)
+        self._background_tasks[task] = endpoint
+        task.add_done_callback(self._background_tasks.pop)
         return task
 
     async def post(
