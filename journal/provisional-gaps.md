@@ -32,9 +32,12 @@ A gap needs two confirmations with [checks](sudden-faults.md) between them. The 
 |---|---|
 | A lowered level, `recheck = false` or a restore serves the blocks | The mark is in the record's log entry. No level passes it, a recheck is due whatever the config says, and no source is copied from such blocks |
 | An older process ignores the mark | Format 6. A process that already runs can decode neither the entry nor a checkpoint |
-| Two reads are wrong more often than three | With 22 checks, three are wrong at 10^-4 for the worst share of random faults, and two at 10^-3. With 73 checks two are at 10^-4, so a task of the recheck sends its queries twice until 51 responses have had their logs |
+| Two reads are wrong more often than three | With 22 checks, three are wrong at 10^-4 for the worst share of random faults, and two at 10^-3. With 73 checks two are at 10^-4, so a task of the recheck reads each gap twice, [with other boundaries](bug-cache-repeats-a-gap-response.md), until 51 responses have had their logs |
 | A fault causes a storm of repairs | Only an endpoint without any known fault gets provisional gaps. The recheck reports each omission, and then sends every query of few logs as often as a first read would. In six rows with a fault in 30% of the calls, the calls rose by 2 to 12% |
 | A creation is found late | Tasks that only discover keep all checks. One scan for both timelines has provisional gaps: a row in which it misses a child took 13,000 calls, and the child's source is fetched again from its creation |
+
+**What is weaker.** Those bounds hold for faults that hit other calls too. One that omits a single log, and nothing else, now has to hit two distinct queries where it took three, once a task has its 51 responses.
+That is what it has always taken for a log between others.
 
 If no endpoint can recheck provisional blocks, lowering the level no longer ends that stall. `stall_reason` says so.
 

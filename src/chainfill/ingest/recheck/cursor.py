@@ -75,6 +75,8 @@ class RecheckCursor:
         self._excess = excess
         self._unsent = BlockSet([blocks])
         self._finished = BlockSet()
+        self._answered = BlockSet()
+        """They have had the first of two responses."""
         self._probed_blocks: dict[int, int] = {}
         """The failed attempts of each block that has to be requested alone."""
         self._failure_counts: Counter[int] = Counter()
@@ -186,9 +188,17 @@ class RecheckCursor:
         return Judgement()
 
     def record_response(
-        self, query: BlockRange, fetched: LogHashes, log_count: int, limits: EndpointLimits
+        self,
+        query: BlockRange,
+        fetched: LogHashes,
+        log_count: int,
+        limits: EndpointLimits,
+        needs_second_response: bool = False,
     ) -> Judgement:
-        """`fetched` has the sources' logs among the `log_count` of the response."""
+        """`fetched` has the sources' logs among the `log_count` of the response.
+
+        With `needs_second_response`, each block of a small query that ends at no stored log needs two.
+        """
         first_block, last_block = query
         lacking, extra = compare_hashes(self._stored.slice_blocks(*query), fetched)
         lacking = sorted(set(lacking) - set(extra))
@@ -203,6 +213,16 @@ class RecheckCursor:
             self._repeat_narrower(query)
         elif extra and log_count >= MIN_HIDDEN_CAP:
             self._unsent.add(*query)  # A cap that has dropped these logs before may have dropped others now.
+        elif (
+            needs_second_response
+            and log_count < MIN_HIDDEN_CAP
+            and not self.is_anchored(query)
+            and self._answered.list_gaps(*query)
+        ):
+            # A cache would repeat its response to the same query.
+            self._forced_ends[first_block] = (first_block + last_block) // 2
+            self._answered.add(*query)
+            self._unsent.add(*query)
         else:
             self._finished.add(*query)
         if self.is_finished(query) and self._probed_blocks.pop(first_block, None) is None:

@@ -6,8 +6,8 @@ The responses count only if it passes.
 A balancer may split a request, so beside a backend that is known to lag, the request must pass several times.
 
 The first read of provisional blocks has left out a confirmation, and has counted on no fault being known.
-Their queries are therefore sent twice until many responses have shown no fault, and after any fault as often
-as a first read would have. See journal/provisional-gaps.md.
+They are therefore read twice, with other boundaries, until many responses have shown no fault, and after any
+fault as often as a first read would have. See journal/provisional-gaps.md.
 """
 
 import math
@@ -87,6 +87,12 @@ class RangeReader:
     def distrusts_gaps(self) -> bool:
         """Whether even the empty blocks below a stored log need several responses."""
         return self._has_provisional_blocks and self._is_fault_known(0)
+
+    @property
+    def needs_second_response(self) -> bool:
+        """Whether too few responses have shown no fault for one to confirm provisional blocks."""
+        has_few_checks = self._has_provisional_blocks and self._complete_count < MIN_COMPLETE_COUNT
+        return has_few_checks and not self.distrusts_gaps
 
     def record_complete_response(self) -> None:
         """It has had known logs, and all of them."""
@@ -169,8 +175,6 @@ class RangeReader:
                     pass_counts[query] += bool(exchange.has_passed)
                     if earlier.logs is not None and earlier.raw_log_count != result.raw_log_count:
                         self.record_omission()
-                    elif earlier.logs and earlier is not result:
-                        self.record_complete_response()
                     best[query] = max(result, earlier, key=lambda item: item.raw_log_count)
                 # After a response, the size of the query is not the cause of a failure.
                 elif error_counts[query] >= MAX_QUERY_ERRORS or (
@@ -208,7 +212,7 @@ class RangeReader:
 
     def _count_required_passes(self, last_block: int) -> int:
         if not self._is_fault_known(last_block):
-            return 1 + (self._has_provisional_blocks and self._complete_count < MIN_COMPLETE_COUNT)
+            return 1
         share = (self._failed_count + 1) / (self._check_count + 2)
         deferred_count = max(self.limits.required_confirmations, MIN_CONFIRMATIONS_AFTER_OMISSION)
         pass_count = min(math.ceil(math.log(CLEAN_RISK) / math.log(share)), MAX_PASS_COUNT)

@@ -337,7 +337,9 @@ class Recheck:
         if isinstance(response, str):
             return cursor.record_failure(query), LogBatch.empty(), response
         logs, fetched, log_count = response
-        judgement = cursor.record_response(query, fetched, log_count, self._limits)
+        judgement = cursor.record_response(
+            query, fetched, log_count, self._limits, self._reader.needs_second_response
+        )
         if is_confirmed := cursor.is_finished(query):
             numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
             judgement = judgement._replace(extra_blocks=sorted(numbers))
