@@ -30,3 +30,11 @@ and so stayed awaited at 273 blocks in 15 s. The scan now follows the retry.
 | | After | 0.4 s | 283 | 2.0 ms | 0.8 s |
 
 The simulated rechecks do not slow the fetch, so the third column is the gain where cores are free.
+
+With real processes, `backfill.py --mode run --profile full --scale 0.005 --workers 2 --cores 6-7 --simulator-cores 8-9`, alternating between the commits before and after this change, on shared cores. All digests were exact.
+
+| Seed | Before | After |
+|---|---|---|
+| 41 | 22.1 s | 18.0 s |
+| 42 | 21.0 s | 17.1 s |
+| 43 | 23.8 s | 18.3 s |
