@@ -159,6 +159,27 @@ ROWS = [
         max_call_count=8_000,
     ),
     Scenario(
+        "second_endpoint_falls_back_to_an_older_database",
+        EXACT,
+        [cap_range(500)],
+        Chain(30_000, own=[*range(1, 3_000, 10), *range(3_000, 30_000, 1_700), 29_900], other=()),
+        variants=WITH_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        other_endpoints=[
+            Endpoint(
+                cap_range(500),
+                After(
+                    lambda call: (
+                        is_range_query(call) and 3_000 < call.block < 6_000 and len(call.blocks) > 400
+                    ),
+                    Lag(19_000),
+                ),
+                **NO_BLOCK_CHECK,
+            )
+        ],
+        timeout_seconds=60,
+    ),
+    Scenario(
         "many_blocks_in_a_row_exceed_the_result_cap",
         EXACT,
         [cap_results(100)],

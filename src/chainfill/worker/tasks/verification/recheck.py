@@ -8,7 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from chainfill.ingest.admission.witnesses import Query
-from chainfill.ingest.recheck.cursor import BLOCK_ATTEMPTS, BlockRange, Judgement, RecheckCursor
+from chainfill.ingest.recheck.cursor import (
+    BLOCK_ATTEMPTS,
+    MAX_SHARING_QUERIES,
+    BlockRange,
+    Judgement,
+    RecheckCursor,
+)
 from chainfill.ingest.recheck.excess import ExcessModel, ExcessRate
 from chainfill.ingest.recheck.filter_choice import (
     FilterGroup,
@@ -100,6 +106,9 @@ class Recheck:
         self._examined_blocks: list[int] = []
         """The progress stays below them while admission examines why the first read has lacked a log."""
         self._overload_count = self._examination_count = self._query_count = 0
+        self._max_query_count = MAX_SHARING_QUERIES
+        self._missing_range: tuple[BlockRange, MissingRangeError] | None = None
+        """The lowest single query for which nothing has shown that the endpoint has its blocks."""
         self._last_block = task.last_block
         """It falls if the next task should have other filters."""
 
@@ -124,12 +133,19 @@ class Recheck:
                 # Until the first response, the number of other logs is unknown, and so is the cost.
                 is_measured = all(model.has_measured for model in self._models.values())
                 while len(running) < (max_count if is_measured else 1) and (stream := self._choose_stream()):
-                    query_count = count_batch_queries(stream.log_filter, self._limits)
+                    query_count = min(
+                        self._max_query_count, count_batch_queries(stream.log_filter, self._limits)
+                    )
                     queries = stream.cursor.take_queries(self._limits, query_count, self._last_block)
                     running.add(group.create_task(self._compare_ranges(stream, queries)))
                 if not running:
                     break
                 _, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+        if self._missing_range is not None:
+            (_, last_block), error = self._missing_range
+            numbers = self._list_later_log_blocks(last_block)
+            await self._findings.settle_blocks(dict.fromkeys(numbers, ()))  # The stored logs may be false.
+            raise TaskError(str(error)) from error
         self._unconfirmed_blocks.clear()
         self._update_progress()
 
@@ -174,6 +190,11 @@ class Recheck:
         except RefusedFilterError:
             results = []
             self._stop_for_limits()
+        except MissingRangeError as error:
+            # The endpoint may have the lower blocks. The task reads those first, and fails only above them.
+            results, self._max_query_count = [], 1
+            if len(queries) == 1 and queries[0][0] <= self._last_block:
+                self._missing_range, self._last_block = (queries[0], error), queries[0][0] - 1
         for query in queries[len(results) :]:
             stream.cursor.return_query(query)
         failures = [item.failure for item in results if item.failure]
@@ -192,15 +213,15 @@ class Recheck:
             result := await self._reader.read_extended_range(stream.log_filter, queries[0], margin)
         ):
             return [result]
-        later_blocks = self._log_blocks[self._log_blocks.searchsorted(max(last for _, last in queries)) :]
-        numbers = sorted({*later_blocks[:1].tolist(), *later_blocks[-1:].tolist()})
+        numbers = self._list_later_log_blocks(max(last for _, last in queries))
         later_logs = [await self._read_reference_log(number) for number in numbers]
-        try:
-            anchored = set(filter(stream.cursor.is_anchored, queries))
-            return await self._reader.read_ranges(stream.log_filter, queries, later_logs, anchored)
-        except MissingRangeError as error:
-            await self._findings.settle_blocks(dict.fromkeys(numbers, ()))  # The stored logs may be false.
-            raise TaskError(str(error)) from error
+        anchored = set(filter(stream.cursor.is_anchored, queries))
+        return await self._reader.read_ranges(stream.log_filter, queries, later_logs, anchored)
+
+    def _list_later_log_blocks(self, first_block: int) -> list[int]:
+        """Return the first and the last block from `first_block` on that have a stored log."""
+        later_blocks = self._log_blocks[self._log_blocks.searchsorted(first_block) :]
+        return sorted({*later_blocks[:1].tolist(), *later_blocks[-1:].tolist()})
 
     async def _read_reference_log(self, number: int) -> ReferenceLog:
         if number not in self._reference_logs:
