@@ -9,4 +9,4 @@ Had the task ended then, the block would have stayed rechecked without the log.
 
 **Fix.** The progress stays one range cap below the log until the settlement starts, since the examination may show that those blocks are incomplete too.
 
-**Test.** The two `shard_boundary` rows of `tests/scenarios/table/provisional_gaps.py`. Both had a wrong read without the fix.
+**Test.** The two `shard_boundary` rows of `tests/scenarios/table/isolated_logs.py`. Both had a wrong read without the fix.

@@ -135,8 +135,6 @@ class VerificationTask(Struct, frozen=True):
     """By source fingerprint, the last blocks whose logs only their blooms have shown."""
     report_seconds: float = 1.0
     """Between the reports of a task that is not in the background."""
-    has_provisional_blocks: bool = False
-    """See `PROVISIONAL_MARK`."""
     has_excluded_endpoint: bool = False
     """`limits` lacks an endpoint that may have the blocks, and so may have caused their marks."""
     is_repair_pending: bool = False
@@ -262,8 +260,6 @@ class CommitRequest(Struct, frozen=True, tag=3):
     level: AssuranceLevel = AssuranceLevel.FETCHED
     is_from_portal: bool = False
     origins: tuple[FetchOrigin, ...] = ()
-    is_provisional: bool = False
-    """See `PROVISIONAL_MARK`."""
 
 
 class TaskFinished(Struct, frozen=True, tag=4):

@@ -24,7 +24,6 @@ from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import (
     BlockId,
     ManifestEntry,
-    MarkProvisionalBlocks,
     MarkWrongBlocks,
     ProposeDefinition,
     RecordKind,
@@ -481,16 +480,3 @@ def test_block_whose_receipts_contradict_the_root_is_not_rechecked_until_it_is_p
     proof = SetAssurance(fingerprints, 500, 500, AssuranceLevel.PROVEN)
     assert commit(world.state, Assure(proof, world.state.sequence)) is None
     assert world.rechecked_block == LAST_BLOCK
-
-
-@pytest.mark.parametrize("options", ['required_assurance = "fetched"', "recheck = false"])
-def test_provisional_blocks_are_rechecked_at_once_under_any_config(options):
-    world = World([FAST], options)
-    fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
-    mark = MarkProvisionalBlocks(RecordKind.EVENTS, fingerprints, 20_000, 29_999)
-    world.state.apply(world.state.sequence + 1, [mark])
-    world.has_other_work = True
-    assert world.state.get_watermark(world.state.query_definition) == 19_999
-    world.run_for(6)
-    assert world.state.get_watermark(world.state.query_definition) == LAST_BLOCK
-    assert world.tasks[0].has_provisional_blocks and not world.tasks[0].is_background

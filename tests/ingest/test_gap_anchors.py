@@ -16,7 +16,6 @@ from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds, TaskBounds
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
-from chainfill.metastore.coverage import BlockSet
 from chainfill.rpc.endpoints.findings import Admission, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.reference_logs import build_reference_log
@@ -33,7 +32,6 @@ class Run(NamedTuple):
     """Of the chain's logs."""
     lost_blocks: list[int]
     call_count: int
-    provisional_blocks: BlockSet
     endpoint: "ShardedEndpoint"
 
 
@@ -73,7 +71,7 @@ class ShardedEndpoint:
         return self._logs.slice(start, stop if self.draw_backend() else start)
 
 
-def run_cursor(seed, spacing, lag_share, boundaries, may_defer=False):
+def run_cursor(seed, spacing, lag_share, boundaries):
     """A cut response that is known to lack a log reveals the boundary, as its examination would."""
     generator = random.Random(seed)
     endpoint = ShardedEndpoint(generator, spacing, generator.choice(boundaries), lag_share)
@@ -81,8 +79,6 @@ def run_cursor(seed, spacing, lag_share, boundaries, may_defer=False):
         [], errors := ForecastErrors(), FIRST_BLOCK, None, [TopicClass(None, 1.0)], 0.0
     )
     task = TaskBounds(0, lambda: LAST_BLOCK, HEAD_BLOCK, lambda _: 1 << 20, False, HintHistory())
-    provisional_blocks = BlockSet()
-    task = task._replace(provisional_blocks=provisional_blocks if may_defer else None)
     limits = {0: endpoint.build_limits(False, False)}
     has_omitted_logs = is_boundary_known = False
     cursor = FilterCursor(
@@ -115,7 +111,7 @@ def run_cursor(seed, spacing, lag_share, boundaries, may_defer=False):
             served.update(cursor.take_logs(next_block, stop_block - 1).block_number.tolist())
             next_block = stop_block
     expected = {number for number in endpoint.blocks if FIRST_BLOCK <= number <= LAST_BLOCK}
-    return Run(endpoint.blocks, sorted(expected - served), endpoint.call_count, provisional_blocks, endpoint)
+    return Run(endpoint.blocks, sorted(expected - served), endpoint.call_count, endpoint)
 
 
 def is_loss_unnoticed(run):
@@ -161,20 +157,3 @@ def test_sparse_filter_loses_no_log_that_a_query_can_hold_together_with_the_next
 def test_isolated_log_behind_a_shard_boundary_is_found():
     runs = (run_cursor(seed, 600, 0, INNER_BOUNDARIES) for seed in range(100))
     check_expected(not any(map(is_loss_unnoticed, runs)), "a log is lost")
-
-
-def test_first_read_that_defers_confirmations_reports_every_block_that_it_may_have_lost():
-    runs = [run_cursor(seed, 600, 0, INNER_BOUNDARIES, may_defer=True) for seed in range(100)]
-    full_runs = [run_cursor(seed, 600, 0, INNER_BOUNDARIES) for seed in range(100)]
-    assert any(run.provisional_blocks for run in runs)
-    for run, full_run in zip(runs, full_runs, strict=True):
-        assert not full_run.provisional_blocks
-        for number in set(run.lost_blocks) - set(full_run.lost_blocks):
-            assert run.provisional_blocks.overlaps(number, number)
-
-
-@pytest.mark.parametrize("spacing", [150, 600])
-def test_first_read_defers_nothing_beside_a_backend_that_often_lags(spacing):
-    for seed in range(20):
-        run = run_cursor(seed, spacing, 0.3, [HEAD_BLOCK + 1], may_defer=True)
-        assert not (run.lost_blocks or run.provisional_blocks), seed

@@ -167,19 +167,3 @@ def test_only_the_last_query_of_a_dense_task_has_a_margin():
     assert not choose_margin(range(0, LAST_BLOCK, 10), (9_000, LAST_BLOCK - 1))
     assert not choose_margin(range(0, 9_500, 10), (9_000, LAST_BLOCK))
     assert not choose_margin(range(0, LAST_BLOCK, 10), (5_000, LAST_BLOCK))
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_second_response_for_a_block_is_that_of_another_query(seed):
-    hashes, limits = hash_logs(generate_logs(seed, 8)), EndpointLimits(max_range=500)
-    cursor = RecheckCursor(hashes, hashes.block_number, (0, LAST_BLOCK), ExcessModel(None))
-    counts, queries = np.zeros(LAST_BLOCK + 1, np.int64), set()
-    while cursor.next_block <= LAST_BLOCK:
-        for query in cursor.take_queries(limits, 5, LAST_BLOCK):
-            fetched = hashes.slice_blocks(*query)
-            cursor.record_response(query, fetched, len(fetched.block_number), limits, True)
-            is_sufficient = cursor.is_anchored(query) or query[0] == query[1]
-            counts[query[0] : query[1] + 1] += (query not in queries) + is_sufficient
-            queries.add(query)
-        assert len(queries) < 100
-    assert counts.min() >= 2

@@ -5,7 +5,7 @@ import json
 import re
 import time
 from contextlib import AsyncExitStack
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import aiohttp
 import msgspec
@@ -199,9 +199,6 @@ class ScenarioRun:
         for delay in restart_delays:
             async with run_in_background(run_deployment(*arguments)):
                 await asyncio.sleep(delay)
-        if (options := self._scenario.later_chain_options) is not None:
-            scenario = replace(self._scenario, chain_options=options)
-            path.write_text(format_config(scenario, entries, self._portal_url))
         await run_deployment(*arguments)
 
     async def _poll_outcome(self):

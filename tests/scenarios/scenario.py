@@ -87,8 +87,6 @@ class Scenario:
     """An operator repairs the whole chain this long after the start of the last stage."""
     min_hold_seconds: float = 0
     """An outcome must last this long, since a fault begins after the watermark has reached the head."""
-    later_chain_options: dict | None = None
-    """They replace `chain_options` at the last of those restarts."""
     max_lag_blocks: int | None = None
     """A watermark that trails those by more counts as a stall."""
     is_every_query_wrong: bool = False

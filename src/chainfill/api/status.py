@@ -13,6 +13,7 @@ import msgspec
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
 from chainfill.api.source_warnings import list_source_warnings
+from chainfill.metastore.assurance import LEVEL_MARKS
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import get_frontier, list_timeline_specs
@@ -292,8 +293,8 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
         end = min(
             state.tip.number, *(state.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
         )
-        if RecordKind.EVENTS in kinds:
-            end = min(end, state.assurance.get_level_end(definition.required_level, parts))
+        if RecordKind.EVENTS in kinds and (mark := LEVEL_MARKS.get(definition.required_level)):
+            end = min(end, state.assurance.get_prefix_end(mark, parts))
         return state.exclude_incomplete_blocks(end, source.start_block) if end >= source.start_block else None
 
     return models.SourceStatus(

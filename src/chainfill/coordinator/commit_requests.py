@@ -11,11 +11,6 @@ def add_commit_request(entry: PendingEntry, request: CommitRequest) -> Rejection
         return None  # Sent again after a reconnection.
     if request.replaces:
         return add_operation(entry, Compact(request.record, request.replaces))
-    append = Append(
-        request.record,
-        request.context,
-        level=request.level,
-        origins=request.origins,
-        is_provisional=request.is_provisional,
+    return add_operation(
+        entry, Append(request.record, request.context, level=request.level, origins=request.origins)
     )
-    return add_operation(entry, append)

@@ -4,10 +4,8 @@ Rules:
 
 - A *mark* is a set of blocks for each record kind and source fingerprint. It is kept apart from the records,
   so that a compaction does not affect it.
-- A block that loses its record or whose rows change loses its marks. Only `WRONG_MARK` outlasts that,
-  and `DUE_MARK` and `PROVISIONAL_MARK` outlast a change.
-- `WRONG_MARK` and `PROVISIONAL_MARK` keep blocks from being served. Forgetting any other mark only repeats
-  work, so those sets have a bounded number of ranges.
+- A block that loses its record or whose rows change loses its marks. Only `WRONG_MARK` outlasts that.
+- Forgetting any other mark only repeats work, so each set has a bounded number of ranges.
 """
 
 from collections.abc import Iterable, Sequence
@@ -20,7 +18,6 @@ from chainfill.metastore.coverage import BlockSet, Coverage
 from chainfill.metastore.manifest import (
     ClearAssurance,
     ManifestEntry,
-    MarkProvisionalBlocks,
     MarkWrongBlocks,
     RecordKind,
     SetAssurance,
@@ -36,10 +33,8 @@ WRONG_MARK = "wrong"
 """The saved rows are known to be wrong. The watermark stays below them."""
 UNDECIDED_MARK = "undecided"
 """All receipts that were served contradict the root. Only a proof raises the level of the blocks."""
-PROVISIONAL_MARK = "provisional"
-"""Their read has left confirmations to the recheck, so until then they have no level, not even `FETCHED`."""
 LEVEL_MARKS = {AssuranceLevel.RECHECKED: RECHECKED_MARK, AssuranceLevel.PROVEN: PROVEN_MARK}
-_FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK, UNDECIDED_MARK, PROVISIONAL_MARK)
+_FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK, UNDECIDED_MARK)
 """Any other mark is the name of a verification pass, and has the blocks that this pass has compared."""
 FETCH_MARK_PREFIX = "fetch "
 """Such a mark has instead the blocks without a level whose rows are those that one endpoint has served."""
@@ -101,13 +96,6 @@ class Assurance:
         ends = (coverage.get_prefix_end(kind, source) for source in sources for kind in RecordKind)
         return min(ends, default=MAX_BLOCK)
 
-    def get_level_end(self, level: AssuranceLevel, sources: Iterable[Source]) -> int:
-        """Return the last block through which the saved events and children of `sources` have `level`."""
-        if level is not AssuranceLevel.FETCHED:
-            return self.get_prefix_end(LEVEL_MARKS[level], sources)
-        ends = (self.get_first_provisional_block(source.fingerprint) - 1 for source in sources)
-        return min([MAX_BLOCK, *ends])
-
     def collect_blocks(self, mark: str, sources: Iterable[Source]) -> BlockSet:
         """Return the blocks that have `mark` for any of `sources`."""
         fingerprints = {source.fingerprint for source in sources}
@@ -119,11 +107,6 @@ class Assurance:
         coverage = self._marks[WRONG_MARK]
         blocks = (coverage.get_blocks(RecordKind.EVENTS, key).find_first_present(0) for key in fingerprints)
         return min([MAX_BLOCK, *blocks])
-
-    def get_first_provisional_block(self, fingerprint: str) -> int:
-        """Of the source's events and children. Above `MAX_BLOCK` if there is none."""
-        coverage = self._marks[PROVISIONAL_MARK]
-        return min(coverage.get_blocks(kind, fingerprint).find_first_present(0) for kind in RecordKind)
 
     def has_wrong_block(self, first_block: int, last_block: int) -> bool:
         """For any source."""
@@ -155,8 +138,7 @@ class Assurance:
         for name in self.list_passes()[:-MAX_PASS_COUNT]:
             del self._marks[name]
         blocks = mutation.first_block, mutation.last_block
-        fetch_marks = (name for name in self._marks if name.startswith(FETCH_MARK_PREFIX))
-        ended = [DUE_MARK, PROVISIONAL_MARK, *fetch_marks]
+        ended = [DUE_MARK, *(name for name in self._marks if name.startswith(FETCH_MARK_PREFIX))]
         for key in product(mutation.kinds, mutation.fingerprints):
             for mark in ended if marks else ():
                 self._marks[mark].get_blocks(*key).remove(*blocks)
@@ -167,11 +149,6 @@ class Assurance:
             proven = self._marks[PROVEN_MARK].get_blocks(*key) if mutation.skips_proven_blocks else BlockSet()
             for name in mutation.passes:
                 self._add_blocks(name, key, proven.extend_range(*blocks))
-
-    def mark_provisional_blocks(self, mutation: MarkProvisionalBlocks) -> None:
-        for fingerprint in mutation.fingerprints:
-            blocks = self._marks[PROVISIONAL_MARK].get_blocks(mutation.kind, fingerprint)
-            blocks.add(mutation.first_block, mutation.last_block)
 
     def mark_wrong_blocks(self, mutation: MarkWrongBlocks) -> None:
         sets = [self._marks[WRONG_MARK].get_blocks(RecordKind.EVENTS, key) for key in mutation.fingerprints]
@@ -191,7 +168,7 @@ class Assurance:
         self._remove_blocks([WRONG_MARK], selected, [(first_block, MAX_BLOCK)])
 
     def clear_changed_blocks(self, sequence: int, mutation: ClearAssurance) -> None:
-        marks = self._marks.keys() - {WRONG_MARK, DUE_MARK, PROVISIONAL_MARK}
+        marks = self._marks.keys() - {WRONG_MARK, DUE_MARK}
         self._remove_blocks(marks, product([mutation.kind], mutation.fingerprints), mutation.ranges)
         self._record_clearing(sequence, mutation.ranges)
 

@@ -6,7 +6,6 @@ Rules:
 - The watermark is the end of the gap-free prefix of every source's events and children.
   That prefix ends below the source's `unchecked_blocks`.
 - The watermark also stays below the blocks that are known to be wrong, or that lack the required level.
-  Provisional blocks lack every level.
 - `blocks` is a hash-linked run that contains `backfill_end_block`. Workers cover blocks at or below the
   base, which are finalized unless finality is unknown or stuck. The head follower covers those above it.
 - An entry that lowers the watermark raises the feed's epoch. Unless it is a reorg, it sets `last_error`.
@@ -22,7 +21,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, product
 from operator import attrgetter
-from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct, field
@@ -37,7 +35,6 @@ from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
 from chainfill.metastore.log_history import EntryId, LogHistory
 from chainfill.metastore.manifest import (
-    FORMAT_VERSION,
     ActivateDefinition,
     AddCheckpoint,
     AddRecord,
@@ -57,7 +54,6 @@ from chainfill.metastore.manifest import (
     InlineBlob,
     LinkEntry,
     ManifestEntry,
-    MarkProvisionalBlocks,
     MarkRestored,
     MarkWrongBlocks,
     Mutation,
@@ -107,8 +103,8 @@ from chainfill.model.config.parts import divide_sources
 RETAINED_ROLLBACKS = 4096
 RETAINED_DEFINITIONS = 16
 
-_TRIPLE_TAG, _ARRAY_TAG = b"\x93", b"\xdd"
-"""MessagePack's arrays with 3 items, and with a 32-bit length."""
+_PAIR_TAG, _ARRAY_TAG = b"\x92", b"\xdd"
+"""MessagePack's arrays with 2 items, and with a 32-bit length."""
 _get_first_block = attrgetter("first_block")
 _record_decoder = msgspec.msgpack.Decoder(ManifestEntry)
 
@@ -147,13 +143,6 @@ class _Checkpoint(Struct):
     stored_assurance: StoredAssurance = field(name="assurance", default_factory=StoredAssurance)
     last_fall: ChainError | None = None
     derived: dict[str, DerivedTimeline] = field(default_factory=dict)
-
-
-class _StoredCheckpoint(NamedTuple):
-    fields: _Checkpoint
-    records: list[msgspec.Raw]
-    format_version: int = 0
-    """Since format 6. A running process of an earlier one cannot decode it, so it overlooks no new mark."""
 
 
 class ChainState:
@@ -340,16 +329,11 @@ class ChainState:
         self, definition: ChainDefinition, level: AssuranceLevel = AssuranceLevel.FETCHED
     ) -> int | None:
         """Return the part of `get_saved_block` that has `level` and the level that `definition` requires."""
-        end = self.assurance.get_level_end(max(level, definition.required_level), definition.parts.sources)
-        return _exclude_blocks(self.get_saved_block(definition), end + 1, _get_start_block(definition))
-
-    def get_awaited_level(self, definition: ChainDefinition) -> AssuranceLevel:
-        """Return the level that verification must give to saved blocks before the watermark passes them."""
-        if definition.required_level is not AssuranceLevel.FETCHED:
-            return definition.required_level
-        end = self.assurance.get_level_end(AssuranceLevel.FETCHED, definition.parts.sources)
-        end_block = MAX_BLOCK if definition.end_block is None else definition.end_block
-        return AssuranceLevel.RECHECKED if end < end_block else AssuranceLevel.FETCHED
+        saved_block = self.get_saved_block(definition)
+        if (mark := LEVEL_MARKS.get(max(level, definition.required_level))) is None:
+            return saved_block
+        end = self.assurance.get_prefix_end(mark, definition.parts.sources)
+        return _exclude_blocks(saved_block, end + 1, _get_start_block(definition))
 
     def get_first_incomplete_block(self, definition: ChainDefinition | None = None) -> int:
         """Return the lowest block known to be wrong, or `MAX_BLOCK`. The default is the active one."""
@@ -544,8 +528,6 @@ class ChainState:
                 self.assurance.add_evidence(mutation)
             case ClearAssurance():
                 self.assurance.clear_changed_blocks(self.sequence, mutation)
-            case MarkProvisionalBlocks():
-                self.assurance.mark_provisional_blocks(mutation)
             case MarkWrongBlocks():
                 first_block = self.get_first_incomplete_block()
                 self.assurance.mark_wrong_blocks(mutation)
@@ -811,13 +793,13 @@ class ChainState:
         """The chunks have the state as of this call. Records are frozen, so a thread may encode them."""
         fields = _Checkpoint(**{name: getattr(self, name) for name in _Checkpoint.__struct_fields__})
         records = [record for partition in self.partitions.values() for record in partition]
-        header = _TRIPLE_TAG + msgspec.msgpack.encode(fields) + _ARRAY_TAG + len(records).to_bytes(4)
-        return chain([header], map(msgspec.msgpack.encode, [*records, FORMAT_VERSION]))
+        header = _PAIR_TAG + msgspec.msgpack.encode(fields) + _ARRAY_TAG + len(records).to_bytes(4)
+        return chain([header], map(msgspec.msgpack.encode, records))
 
     @classmethod
     def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":
         # Each record is decoded by itself, so that the values which it shares are freed before the next.
-        fields, records, _ = msgspec.msgpack.decode(payload, type=_StoredCheckpoint)
+        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[msgspec.Raw]])
         if isinstance(fields.header_chain, list):
             fields.header_chain = HeaderChain(fields.header_chain)
         state = cls()

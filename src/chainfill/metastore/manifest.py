@@ -327,15 +327,6 @@ class MarkWrongBlocks(Struct, frozen=True, array_like=True, tag=82):
     is_wrong: bool = True
 
 
-class MarkProvisionalBlocks(Struct, frozen=True, array_like=True, tag=83):
-    """The read of a new record has left confirmations to the recheck. Since format 6."""
-
-    kind: RecordKind
-    fingerprints: tuple[str, ...]
-    first_block: int
-    last_block: int
-
-
 class LinkEntry(Struct, frozen=True, array_like=True, tag=74):
     """Ends each entry of a leader. See `LogHistory`."""
 
@@ -594,7 +585,6 @@ Mutation = (
     | SetAssurance
     | ClearAssurance
     | MarkWrongBlocks
-    | MarkProvisionalBlocks
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication

@@ -12,7 +12,7 @@ from msgspec import Struct
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, limit_changes
 from chainfill.metastore.copied_assurance import list_inherited_evidence
-from chainfill.metastore.coverage import BlockSet, get_end_block, get_start_block, limit_ranges
+from chainfill.metastore.coverage import BlockSet, limit_ranges
 from chainfill.metastore.derived import TimelineSpec, find_unused_timelines, list_timeline_specs
 from chainfill.metastore.derived_retention import list_deletable_ranges
 from chainfill.metastore.manifest import (
@@ -35,7 +35,6 @@ from chainfill.metastore.manifest import (
     DropTimelines,
     FinalityMode,
     ManifestEntry,
-    MarkProvisionalBlocks,
     MarkWrongBlocks,
     Mutation,
     PrependBlocks,
@@ -164,8 +163,6 @@ class Append:
     level: AssuranceLevel = AssuranceLevel.FETCHED
     """At `FETCHED`, the second read of a head record is due."""
     origins: tuple[FetchOrigin, ...] = ()
-    is_provisional: bool = False
-    """See `PROVISIONAL_MARK`."""
 
 
 @dataclass(frozen=True)
@@ -460,8 +457,6 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
 
 def _assure_record(state: ChainState, append: Append) -> Sequence[Mutation]:
     record, fingerprints = append.record, tuple(filter(None, append.record.sources))
-    if append.is_provisional:
-        return _mark_provisional_blocks(state, record)
     if append.level is AssuranceLevel.FETCHED and not append.is_head:
         context = append.context
         return list_inherited_evidence(state, record, context.input_fingerprints, context.input_ids) + [
@@ -477,18 +472,6 @@ def _assure_record(state: ChainState, append: Append) -> Sequence[Mutation]:
             for item in append.origins
         ]
     return [SetAssurance(fingerprints, record.first_block, record.last_block, append.level, (record.kind,))]
-
-
-def _mark_provisional_blocks(state: ChainState, record: ManifestEntry) -> list[Mutation]:
-    """A record may have blocks outside of a source's range. No recheck would remove a mark of those."""
-    sources = {source.fingerprint: source for item in state.definitions for source in item.sources}
-    groups: dict[tuple[int, int], list[str]] = {}
-    for source in (sources[key] for key in record.sources if key in sources):
-        first_block = max(record.first_block, get_start_block(record.kind, source))
-        last_block = min(record.last_block, get_end_block(record.kind, source))
-        if first_block <= last_block:
-            groups.setdefault((first_block, last_block), []).append(source.fingerprint)
-    return [MarkProvisionalBlocks(record.kind, tuple(keys), *blocks) for blocks, keys in groups.items()]
 
 
 def _clear_assurance(repair: Repair) -> list[Mutation]:

@@ -7,7 +7,6 @@ from chainfill.metastore.manifest import (
     AddRecord,
     AppendBlocks,
     LinkEntry,
-    MarkProvisionalBlocks,
     Mutation,
     ReportHead,
     SetAssurance,
@@ -23,9 +22,7 @@ class ChainError(NamedTuple):
 def may_lower_watermark(mutations: Iterable[Mutation]) -> bool:
     """Only the frequent mutations are exempt, so that a new kind is examined by default."""
     return not all(
-        isinstance(
-            item, ReportHead | LinkEntry | AddRecord | AppendBlocks | SetFinalized | MarkProvisionalBlocks
-        )
+        isinstance(item, ReportHead | LinkEntry | AddRecord | AppendBlocks | SetFinalized)
         or (isinstance(item, SetAssurance) and not item.passes)
         for item in mutations
     )

@@ -83,7 +83,6 @@ class CopyPlanner:
         end_block = blocks.find_first_missing(rule.start_block) - 1
         end_block = min(end_block, self._state.get_last_checked_block(fingerprint))
         end_block = min(end_block, self._state.assurance.get_first_wrong_block([fingerprint]) - 1)
-        end_block = min(end_block, self._state.assurance.get_first_provisional_block(fingerprint) - 1)
         return (
             MAX_BLOCK if end_block >= rule.end_block else end_block if end_block >= rule.start_block else -1
         )

@@ -75,8 +75,6 @@ class RecheckCursor:
         self._excess = excess
         self._unsent = BlockSet([blocks])
         self._finished = BlockSet()
-        self._answered = BlockSet()
-        """They have had the first of two responses."""
         self._probed_blocks: dict[int, int] = {}
         """The failed attempts of each block that has to be requested alone."""
         self._failure_counts: Counter[int] = Counter()
@@ -112,7 +110,7 @@ class RecheckCursor:
         return find_renumbered_blocks(self._stored.slice_blocks(*query), fetched)
 
     def count_unfinished_logs(self) -> int:
-        return self.count_logs(self.next_block, MAX_BLOCK)
+        return self._count_logs(self.next_block, MAX_BLOCK)
 
     def estimate_excess_rate(self, limits: EndpointLimits) -> ExcessRate | None:
         """A filter that is refused again and again at its first use may well have too many other logs."""
@@ -144,7 +142,7 @@ class RecheckCursor:
             len(queries) < min(max_count, MAX_SHARING_QUERIES)
             and self._excess.has_measured
             and not self.is_anchored(queries[0])
-            and self.has_few_logs(queries[-1])
+            and self._predict_count(*queries[-1]) < MIN_HIDDEN_CAP
             and self.first_unsent_block <= max_block
         ):
             queries.append(self.take_query(limits))
@@ -152,10 +150,7 @@ class RecheckCursor:
 
     def is_anchored(self, query: BlockRange) -> bool:
         """Whether a stored log shows if the endpoint has answered for all blocks of `query`."""
-        return self.count_logs(query[1], query[1]) > 0
-
-    def has_few_logs(self, query: BlockRange) -> bool:
-        return self._predict_count(*query) < MIN_HIDDEN_CAP
+        return self._count_logs(query[1], query[1]) > 0
 
     def choose_margin(self, query: BlockRange, limits: EndpointLimits) -> int:
         """Return how many blocks above the task's last `query` very probably have a log, or else 0."""
@@ -188,17 +183,9 @@ class RecheckCursor:
         return Judgement()
 
     def record_response(
-        self,
-        query: BlockRange,
-        fetched: LogHashes,
-        log_count: int,
-        limits: EndpointLimits,
-        needs_second_response: bool = False,
+        self, query: BlockRange, fetched: LogHashes, log_count: int, limits: EndpointLimits
     ) -> Judgement:
-        """`fetched` has the sources' logs among the `log_count` of the response.
-
-        With `needs_second_response`, each block of a small query that ends at no stored log needs two.
-        """
+        """`fetched` has the sources' logs among the `log_count` of the response."""
         first_block, last_block = query
         lacking, extra = compare_hashes(self._stored.slice_blocks(*query), fetched)
         lacking = sorted(set(lacking) - set(extra))
@@ -213,20 +200,10 @@ class RecheckCursor:
             self._repeat_narrower(query)
         elif extra and log_count >= MIN_HIDDEN_CAP:
             self._unsent.add(*query)  # A cap that has dropped these logs before may have dropped others now.
-        elif (
-            needs_second_response
-            and log_count < MIN_HIDDEN_CAP
-            and not self.is_anchored(query)
-            and self._answered.list_gaps(*query)
-        ):
-            # A cache would repeat its response to the same query.
-            self._forced_ends[first_block] = (first_block + last_block) // 2
-            self._answered.add(*query)
-            self._unsent.add(*query)
         else:
             self._finished.add(*query)
         if self.is_finished(query) and self._probed_blocks.pop(first_block, None) is None:
-            stored_count = self.count_logs(*query)
+            stored_count = self._count_logs(*query)
             self._excess.record_response(
                 last_block - first_block + 1, stored_count, max(0, log_count - stored_count)
             )
@@ -261,12 +238,12 @@ class RecheckCursor:
         caps = limits.max_log_count, limits.truncation_count, self._hidden_cap
         return log_count >= MIN_HIDDEN_CAP and log_count in caps
 
-    def count_logs(self, first_block: int, last_block: int) -> int:
+    def _count_logs(self, first_block: int, last_block: int) -> int:
         start, stop = self.log_blocks.searchsorted((first_block, last_block + 1))
         return int(stop - start)
 
     def _predict_count(self, first_block: int, last_block: int) -> float:
-        log_count = self.count_logs(first_block, last_block)
+        log_count = self._count_logs(first_block, last_block)
         return log_count + self._excess.predict_count(last_block - first_block + 1, log_count)
 
     def _anchor_end(self, first_block: int, last_block: int, limits: EndpointLimits) -> int:
@@ -318,7 +295,7 @@ class RecheckCursor:
             find_end(min(cap, limits.max_results), max_width),
             find_end(min(cap, MAX_RESULTS), min(max_width, limits.uncapped_range)),
         )
-        log_count = self.count_logs(first_block, end)
+        log_count = self._count_logs(first_block, end)
         if self._may_be_cap(log_count, limits):
             return find_end(log_count, end - first_block + 1)
         if (first_block, end) == self._blocks and log_count >= MIN_HIDDEN_CAP:

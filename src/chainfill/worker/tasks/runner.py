@@ -82,7 +82,6 @@ class TaskRunner:
         self._reported_block = -1
         self._row_count = 0
         self._unproven_blocks = BlockSet()
-        self._provisional_blocks = BlockSet()
         self._spools: list[Spool] = []
         self._is_stopped = False
         self._fetch_timeout: asyncio.Timeout | None = None
@@ -209,9 +208,6 @@ class TaskRunner:
             return PortalSource(self._client, self._matcher, *scope, task.portal, creation_only=is_discovery)
         if self._definition.required_level is AssuranceLevel.PROVEN:
             return ReceiptsSource(self._client, self._matcher, *scope, creation_only=is_discovery)
-        # A repair follows a fault, and a creation event that is found late has its child fetched again.
-        awaits_recheck = self._definition.required_level is AssuranceLevel.RECHECKED
-        may_defer = awaits_recheck and not (task.replaces or task.settled_logs or is_discovery)
         return RangeFetcher(
             self._client,
             self._matcher,
@@ -222,7 +218,6 @@ class TaskRunner:
             merge_budget=self._resources.merge_budget,
             saved_mask=task.saved_mask,
             count_check=self._count_check,
-            provisional_blocks=self._provisional_blocks if may_defer else None,
         )
 
     async def _fetch_ranges(self, fetcher: LogSource) -> AsyncGenerator[FetchedRange, None]:
@@ -407,7 +402,6 @@ class TaskRunner:
             origins=self._origins.list_origins(record.first_block, record.last_block)
             if self._origins
             else (),
-            is_provisional=self._provisional_blocks.overlaps(record.first_block, record.last_block),
         )
         if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")

@@ -50,7 +50,6 @@ from chainfill.metastore.assurance import (
     LEVEL_MARKS,
     MAX_RANGE_COUNT,
     PROVEN_MARK,
-    PROVISIONAL_MARK,
     RECHECKED_MARK,
     UNDECIDED_MARK,
     WRONG_MARK,
@@ -197,7 +196,7 @@ class VerificationPlanner:
         return (
             self._is_due
             and not (self.leases or assurance.has_wrong_block(0, MAX_BLOCK))
-            and not any(map(self._state.get_awaited_level, definitions))
+            and not any(item.required_level for item in definitions)
             and self._state.pending_definition is None
             and not any(item.is_failing or item.deferred for item in self.passes)
         )
@@ -480,8 +479,7 @@ class VerificationPlanner:
 
     def _is_enabled(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         if own_pass.method is VerificationMethod.RECHECK:
-            level = self._state.get_awaited_level(definition)
-            return definition.recheck is not False or level is AssuranceLevel.RECHECKED
+            return definition.recheck is not False or definition.required_level is AssuranceLevel.RECHECKED
         return not self._check_rates[own_pass.endpoint_index].is_disabled
 
     def _awaits_all_blocks(self, own_pass: Pass, definition: ChainDefinition) -> bool:
@@ -498,7 +496,7 @@ class VerificationPlanner:
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
             return self._is_enabled(own_pass, definition)
-        level = self._state.get_awaited_level(definition)
+        level = definition.required_level
         get_last_block = self._get_end_block if own_pass in self.rechecks else self.get_last_block
         return self._awaits_all_blocks(own_pass, definition) or (
             level is _LEVELS[own_pass.method]
@@ -809,9 +807,6 @@ class VerificationPlanner:
             ),
             is_background=is_background,
             is_repair_pending=self.wrong_blocks.is_repair_pending(gap.first_block, last_block),
-            has_provisional_blocks=state.assurance.collect_blocks(
-                PROVISIONAL_MARK, definition.sources
-            ).overlaps(gap.first_block, last_block),
             disputed_blocks={
                 key: count for key, count in disputed.items() if gap.first_block <= key <= last_block
             },

@@ -18,11 +18,9 @@ def explain_stall(
     if reason := planner.wrong_blocks.get_stall_reason():
         return reason
     for definition in state.definitions:
-        if (level := state.get_awaited_level(definition)) and (
+        if (level := definition.required_level) and (
             cause := _explain_missing_level(state, planner, endpoints, definition, level)
         ):
-            if level > definition.required_level:
-                return f"{cause}, which its first read relies on. Add an endpoint that has it to rpc_urls"
             return (
                 f'{cause}. Add an endpoint that can verify it to rpc_urls, or lower required_assurance from "'
                 f'{level.name.lower()}"'

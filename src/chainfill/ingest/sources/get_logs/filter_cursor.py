@@ -52,9 +52,7 @@ class FilterCursor:
         limits: Mapping[int, EndpointLimits],
     ) -> None:
         self.buffer = LogBuffer()
-        self.proof = RangeProof(
-            first_block, self.buffer, endpoint_count, limits, bounds.task.provisional_blocks
-        )
+        self.proof = RangeProof(first_block, self.buffer, endpoint_count, limits)
         self._gaps = GapPlanner(first_block, bounds, sizer, self.buffer, self.proof)
         self._anchors = GapAnchors(bounds, sizer, self.buffer, self.proof)
         self._cap_check = CapCheck(bounds.task.hints)
@@ -140,10 +138,6 @@ class FilterCursor:
         )
         self._have_checks_passed = sum(result.has_passed for result in results) == len(batch.checks)
         self._gaps.record_checks(batch, results, is_rate_limited)
-        if not batch.queries and self._have_checks_passed:
-            start_block = self.proof.next_block
-            self.proof.accept_checked_gaps()
-            self._record_progress(start_block)
 
     def record_response(
         self, batch: Batch, response: RangeResponse, logs: LogBatch, endpoint_index: int, is_fallback: bool

@@ -12,7 +12,6 @@ from enum import Enum
 from functools import cache
 from typing import NamedTuple
 
-from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 
 CLEAN_RISK = 1e-3
@@ -59,19 +58,6 @@ def count_missing_checks(
 
 def get_accepted_risk(limits: EndpointLimits) -> float:
     return FAULTY_RISK if limits.has_omitted_logs else NEW_RISK if limits.is_new else CLEAN_RISK
-
-
-def allows_provisional_gaps(limits: EndpointLimits, last_block: int) -> bool:
-    """Only under a range cap are gaps frequent, and only without any known fault are repairs unlikely."""
-    return (
-        limits.max_range is not None
-        and last_block + limits.max_range <= limits.lowest_head
-        and limits.required_confirmations == MIN_CONFIRMATIONS
-        and limits.lowest_reference_log is not None
-        and limits.truncation_count is None
-        and not (limits.is_new or limits.has_omitted_logs or limits.has_sent_unrequested_logs)
-        and not limits.admission.findings
-    )
 
 
 @cache

@@ -39,8 +39,6 @@ MAX_EXTRA_CONFIRMATIONS = 12
 SPACING_LOG_COUNT = 32
 PROBED_GAP_SPACINGS = 3
 MAX_BATCH_QUERIES = 32
-MIN_DEFERRED_QUERIES = 4
-"""Fewer cost less than the further calls of a recheck of provisional blocks."""
 MAX_READ_GAP_BLOCKS = 3
 """Reading these by their hash takes fewer calls than confirming them."""
 ATTEMPTS_PER_READ = 16
@@ -140,10 +138,7 @@ class GapPlanner:
         max_check_count = count_required_checks(confirmation_count, get_accepted_risk(limits))
         # Without an upper check between its confirmations, `HashLinks` needs a header for each response.
         is_link_due = not self._checked_count and len(later) > 1 and self._checked_block <= blocks.last_block
-        # The last check goes with the queries, unless the recheck replaces those.
-        is_deferred = len(later) >= MIN_DEFERRED_QUERIES and proof.may_defer_confirmations(blocks.last_block)
-        is_check_due = max(counts.values()) > (not is_deferred) or is_link_due
-        if is_shared and is_check_due and self._checked_count < max_check_count:
+        if is_shared and (max(counts.values()) > 1 or is_link_due) and self._checked_count < max_check_count:
             # Checks in batches of their own count for every gap that has had its first confirmation.
             targets = self._choose_targets(max(last_block, forward_block - 1), limits)
             counts[Check.UPPER] += is_link_due

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.cap_check import HintHistory
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
-from chainfill.metastore.coverage import BlockSet
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
@@ -20,8 +19,6 @@ class TaskBounds(NamedTuple):
     """Of a window."""
     is_discovery: bool
     hints: HintHistory
-    provisional_blocks: BlockSet | None = None
-    """Collects the gaps whose last confirmation is left to the recheck. None if there may be none."""
 
 
 class QueryBounds:

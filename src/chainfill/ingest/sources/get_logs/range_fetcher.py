@@ -22,7 +22,6 @@ from chainfill.ingest.sources.get_logs.plans import Group, Plan
 from chainfill.ingest.sources.get_logs.query_bounds import TaskBounds
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents
-from chainfill.metastore.coverage import BlockSet
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.client import ChainClient
@@ -60,7 +59,6 @@ class RangeFetcher:
     time must share one `merge_budget`. Raises `AddressFilterRequiredError` if there are ungated sources and
     no endpoint serves a topic scan. The events of the sources in `saved_mask` are not used as sentinels.
     A hidden cap that begins late is ruled out only for the blocks that `count_check` has confirmed.
-    With `provisional_blocks`, it adds to them the gaps whose last confirmation it leaves to the recheck.
     """
 
     def __init__(
@@ -78,7 +76,6 @@ class RangeFetcher:
         merge_budget: MergeBudget | None = None,
         saved_mask: int = 0,
         count_check: CountCheck | None = None,
-        provisional_blocks: BlockSet | None = None,
     ) -> None:
         self.last_block = last_block
         self.discovery_gain = 0.0
@@ -88,7 +85,6 @@ class RangeFetcher:
         """The last block that `_excess_scan_calls` includes."""
         self._client = client
         self._count_check = count_check
-        self._provisional_blocks = provisional_blocks
         self._matcher = matcher
         self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._creation_only = creation_only
@@ -265,7 +261,6 @@ class RangeFetcher:
                 self._get_window_bytes,
                 self._creation_only,
                 self._hints,
-                self._provisional_blocks,
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
             count_check=self._count_check,

@@ -12,8 +12,6 @@ A response whose log count may equal a hidden cap can be any subset of the true 
   Any response that repeats a known log is a check too. A gap below one of `indexed_logs` needs checks of it.
 - Blocks that no response with a later log has covered are *unanchored*. The frontier passes them, but they
   are not complete until `gap_anchors` has released them, and a log in them moves the frontier back.
-- Where a recheck must precede the watermark, it may be a gap's last confirmation. The gap is then
-  *provisional*. It still needs the checks between the two, and an anchor, which may be no stored log.
 - A log inside a claim refutes it, and counts against the endpoint.
 
 Position 2b is the start of block b, and 2b + 1 its logs. See journal/completeness-witnesses.md.
@@ -30,13 +28,11 @@ from typing import NamedTuple
 from chainfill.ingest.sources.get_logs.gap_checks import (
     Check,
     CheckOutcome,
-    allows_provisional_gaps,
     count_missing_checks,
     get_accepted_risk,
 )
 from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
-from chainfill.metastore.coverage import BlockSet
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
 from chainfill.rpc.endpoints.permits import EndpointLimits
@@ -110,17 +106,9 @@ class _Span(NamedTuple):
 
 class RangeProof:
     def __init__(
-        self,
-        first_block: int,
-        buffer: LogBuffer,
-        endpoint_count: int,
-        limits: Mapping[int, EndpointLimits],
-        provisional_blocks: BlockSet | None = None,
+        self, first_block: int, buffer: LogBuffer, endpoint_count: int, limits: Mapping[int, EndpointLimits]
     ) -> None:
-        """The caller keeps `buffer` and the `limits` of each endpoint up to date.
-
-        The provisional gaps are added to `provisional_blocks`. With None there are none.
-        """
+        """The caller keeps `buffer` and the `limits` of each endpoint up to date."""
         self.has_weak_gap = False
         """A gap was accepted with few confirmations. The caller resets it."""
         self.indexed_logs: Mapping[int, ReferenceLog] = {}
@@ -132,7 +120,6 @@ class RangeProof:
         self._buffer = buffer
         self._endpoint_count = endpoint_count
         self._limits = limits
-        self._provisional_blocks = provisional_blocks if endpoint_count == 1 else None
         self._spans: list[_Span] = []
         self._claims: list[EmptyInterval] = []
         """Both are sorted by their start."""
@@ -176,19 +163,6 @@ class RangeProof:
     @property
     def has_failed_check(self) -> bool:
         return not all(outcome.has_passed for outcomes in self._checks.values() for outcome in outcomes)
-
-    def may_defer_confirmations(self, last_block: int) -> bool:
-        """Whether the recheck may be the last confirmation of the gaps through `last_block`."""
-        return (
-            self._provisional_blocks is not None
-            and allows_provisional_gaps(self._limits.get(0, EndpointLimits()), last_block)
-            and not (self.indexed_logs or self._refused_queries or self.has_failed_check)
-        )
-
-    def accept_checked_gaps(self) -> None:
-        """Call after a batch without queries, whose checks may be all that provisional gaps lack."""
-        if self.may_defer_confirmations(self.next_block):
-            self._advance()
 
     def iterate_gaps(self, last_block: int) -> Iterator[Gap]:
         """Yield those that start at or below `last_block`. A gap may end at a log above it."""
@@ -426,7 +400,7 @@ class RangeProof:
                     break
                 if self._joins(span, *frontier):
                     frontier = max(frontier, (span.end, span.end_count))
-            if frontier == previous and accepts_gaps and (end := self._accept_gap()):
+            if frontier == previous and accepts_gaps and (end := self._find_confirmed_end()):
                 self._record_unanchored_blocks(end)
                 frontier = end, end % 2 * self._buffer.count_logs(end // 2, end // 2)
             if frontier == previous:
@@ -445,39 +419,19 @@ class RangeProof:
         for outcomes in self._checks.values():
             del outcomes[: bisect_left(outcomes, (oldest,))]
 
-    def _accept_gap(self) -> int | None:
-        """Return the position to which the frontier may move."""
-        if (
-            not (end := self._find_confirmed_end(deferred_count=0))
-            and self._provisional_blocks is not None
-            and self.may_defer_confirmations(self.next_block)
-            and (end := self._find_confirmed_end(deferred_count=1))
-        ):
-            self._provisional_blocks.add(self.next_block, end // 2)
-        return end
-
-    def _find_confirmed_end(self, deferred_count: int) -> int | None:
-        """Return the nearest end of the confirmations at the frontier, if they suffice.
-
-        `deferred_count` further confirmations will follow all checks.
-        """
+    def _find_confirmed_end(self) -> int | None:
+        """Return the nearest end of the confirmations at the frontier, if they suffice."""
         claims = [
             claim
             for claim in self._list_confirmations()
             if self.next_block >= self._limits[claim.response.endpoint_index].history_start
         ]
         is_sufficient = (
-            sum(map(self._get_weight, claims)) + deferred_count / MIN_CONFIRMATIONS > 0.999
-            and (
-                self.may_defer_confirmations(min(claim.end for claim in claims) // 2)
-                if deferred_count
-                else not all(claim.response.is_forward for claim in claims)
-            )
+            sum(map(self._get_weight, claims)) > 0.999
+            and not all(claim.response.is_forward for claim in claims)
             and self._has_history(claims)
             and (len(claims) >= CONFIRMATIONS_AFTER_REFUSAL or not self._contradicts_refusal(claims))
-            and not any(
-                self._count_missing_checks(check, claims, self.next_block, deferred_count) for check in Check
-            )
+            and not any(self._count_missing_checks(check, claims, self.next_block) for check in Check)
         )
         self.has_weak_gap |= is_sufficient and len(claims) <= MIN_CONFIRMATIONS + 1
         return min(claim.end for claim in claims) if is_sufficient else None

@@ -4,10 +4,6 @@ A response shows that only through its last log. For the empty blocks after it, 
 check: a later query that ends at a stored log, a query for a later known log, or else for the latest header.
 The responses count only if it passes.
 A balancer may split a request, so beside a backend that is known to lag, the request must pass several times.
-
-The first read of provisional blocks has left out a confirmation, and has counted on no fault being known.
-They are therefore read twice, with other boundaries, until many responses have shown no fault, and after any
-fault as often as a first read would have. See journal/provisional-gaps.md.
 """
 
 import math
@@ -21,15 +17,12 @@ from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.recheck.cursor import BlockRange
 from chainfill.ingest.sources.get_logs.batch import Batch
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
-from chainfill.ingest.sources.get_logs.gap_checks import CLEAN_RISK, NEW_RISK, Check, count_required_checks
+from chainfill.ingest.sources.get_logs.gap_checks import CLEAN_RISK, Check
 from chainfill.model.logs import LogBatch
-from chainfill.protocol import VerificationTask
 from chainfill.rpc.anchored_calls import read_header
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.findings import ReferenceLog
-from chainfill.rpc.endpoints.observations import Omission
-from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS, MIN_CONFIRMATIONS_AFTER_OMISSION
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import LogFilter
@@ -43,10 +36,6 @@ MAX_PASS_COUNT = 20
 MAX_QUERY_ERRORS, MAX_PROMPT_FAILURES, MAX_CHECK_FAILURES = 8, 8, 16
 """In a row."""
 MAX_TARGET_ERRORS = 3
-MIN_COMPLETE_COUNT = count_required_checks(MIN_CONFIRMATIONS, NEW_RISK) - count_required_checks(
-    MIN_CONFIRMATIONS, CLEAN_RISK
-)
-"""With this many further checks, two reads of a gap are as rarely wrong as three, at `CLEAN_RISK` / 10."""
 OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.BATCH_TOO_LARGE)
 _BLOCK_OUTCOMES = (Outcome.UNKNOWN_ERROR, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED, Outcome.INVALID_LOG)
 """The blocks are saved, so an endpoint that refuses them must not count as unhealthy for other work."""
@@ -68,43 +57,16 @@ class _Exchange(NamedTuple):
     """Of the first queries, as many as the permit allows."""
     has_passed: bool | None
     """None without a check, and if it has drawn an error."""
-    has_own_call: bool = False
-    """The check was a query for a known log, and none of `results`."""
 
 
 class RangeReader:
-    def __init__(self, open_exchange: OpenExchange, client: EndpointClient, task: VerificationTask) -> None:
+    def __init__(self, open_exchange: OpenExchange, client: EndpointClient) -> None:
         self.limits = client.limits
         """As of the last permit."""
         self._open_exchange = open_exchange
         self._client = client
-        self._has_provisional_blocks = task.has_provisional_blocks
-        self._is_only_endpoint = len(task.limits) == 1
-        self._check_count = self._failed_count = self._complete_count = 0
+        self._check_count = self._failed_count = 0
         self._error_counts: Counter[ReferenceLog] = Counter()
-
-    @property
-    def distrusts_gaps(self) -> bool:
-        """Whether even the empty blocks below a stored log need several responses."""
-        return self._has_provisional_blocks and self._is_fault_known(0)
-
-    @property
-    def needs_second_response(self) -> bool:
-        """Whether too few responses have shown no fault for one to confirm provisional blocks."""
-        has_few_checks = self._has_provisional_blocks and self._complete_count < MIN_COMPLETE_COUNT
-        return has_few_checks and not self.distrusts_gaps
-
-    def record_complete_response(self) -> None:
-        """It has had known logs, and all of them."""
-        self._complete_count += 1
-
-    def record_omission(self) -> None:
-        """One of two reads has lacked logs. The report also ends the provisional gaps of the first read."""
-        if self._has_provisional_blocks:
-            self._check_count += 1
-            self._failed_count += 1
-            if self._is_only_endpoint:
-                self._client.report(Omission())
 
     async def read_anchored_range(self, log_filter: LogFilter, query: BlockRange) -> CallResult:
         """A stored log in its last block is the evidence. Raises `RefusedFilterError`."""
@@ -173,8 +135,6 @@ class RangeReader:
                 error_counts[query] = error_counts[query] + 1 if result.logs is None else 0
                 if result.logs is not None:
                     pass_counts[query] += bool(exchange.has_passed)
-                    if earlier.logs is not None and earlier.raw_log_count != result.raw_log_count:
-                        self.record_omission()
                     best[query] = max(result, earlier, key=lambda item: item.raw_log_count)
                 # After a response, the size of the query is not the cause of a failure.
                 elif error_counts[query] >= MAX_QUERY_ERRORS or (
@@ -182,7 +142,6 @@ class RangeReader:
                 ):
                     best[query] = result
                     ended.add(query)
-            self._complete_count += bool(exchange.has_passed and exchange.has_own_call)
             self._check_count += exchange.has_passed is not None
             self._failed_count += exchange.has_passed is False
             failure_count = 0 if exchange.has_passed else failure_count + 1
@@ -214,9 +173,7 @@ class RangeReader:
         if not self._is_fault_known(last_block):
             return 1
         share = (self._failed_count + 1) / (self._check_count + 2)
-        deferred_count = max(self.limits.required_confirmations, MIN_CONFIRMATIONS_AFTER_OMISSION)
-        pass_count = min(math.ceil(math.log(CLEAN_RISK) / math.log(share)), MAX_PASS_COUNT)
-        return pass_count + deferred_count * self._has_provisional_blocks
+        return min(math.ceil(math.log(CLEAN_RISK) / math.log(share)), MAX_PASS_COUNT)
 
     def _list_targets(self, last_block: int, later_logs: Sequence[ReferenceLog]) -> list[ReferenceLog | int]:
         """A header does not show that the log index has a block, so it is only the last resort."""
@@ -302,7 +259,7 @@ class RangeReader:
             report.missing_block = target if isinstance(target, int) else target.block_number
         if report.outcome in _BLOCK_OUTCOMES:
             report.outcome = Outcome.CANCELLED
-        return _Exchange(results, has_passed, isinstance(target, ReferenceLog))
+        return _Exchange(results, has_passed)
 
     async def _has_header(self, log: ReferenceLog) -> bool:
         [result] = await self._client.call([build_header_call(log.block_number)], is_conclusive)

@@ -206,8 +206,7 @@ class Recheck:
             await self._compare_range(stream, query, results)
 
     async def _read_ranges(self, stream: _Stream, queries: list[BlockRange]) -> list[CallResult]:
-        needs_repetitions = self._reader.distrusts_gaps and stream.cursor.has_few_logs(queries[0])
-        if stream.cursor.is_anchored(queries[0]) and not needs_repetitions:
+        if stream.cursor.is_anchored(queries[0]):
             return [await self._reader.read_anchored_range(stream.log_filter, queries[0])]
         if (margin := stream.cursor.choose_margin(queries[0], self._limits)) and (
             result := await self._reader.read_extended_range(stream.log_filter, queries[0], margin)
@@ -248,14 +247,11 @@ class Recheck:
         }
         del logs, response
         if shown:
-            self._reader.record_omission()
             # The cursor counts these blocks as finished, and the settlement has not started.
             self._examined_blocks.append(held_block := min(shown) - (self._limits.max_range or 0))
             self._update_progress()
             await self._anchor_lower_blocks(stream, query, shown[min(shown)][0].logs)
             self._examined_blocks.remove(held_block)
-        elif error is None and stream.cursor.count_logs(*query):
-            self._reader.record_complete_response()
         if (number := judgement.unconfirmed_block) is None:
             if error is None and query[0] < query[1]:
                 self._unconfirmed_blocks.clear()
@@ -322,7 +318,6 @@ class Recheck:
         with contextlib.suppress(RefusedFilterError):
             for _ in range(BLOCK_ATTEMPTS):
                 if find_lacking_block(repeated := await self._read_response(stream, query), query) is None:
-                    self._reader.record_omission()
                     return repeated
             workaround, block = self._limits.admission.workaround, (number, number)
             known = await self._read_response(stream, block)
@@ -358,9 +353,7 @@ class Recheck:
         if isinstance(response, str):
             return cursor.record_failure(query), LogBatch.empty(), response
         logs, fetched, log_count = response
-        judgement = cursor.record_response(
-            query, fetched, log_count, self._limits, self._reader.needs_second_response
-        )
+        judgement = cursor.record_response(query, fetched, log_count, self._limits)
         if is_confirmed := cursor.is_finished(query):
             numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
             judgement = judgement._replace(extra_blocks=sorted(numbers))

@@ -101,7 +101,7 @@ class VerificationRunner:
         else:
             with self._resources.recheck_budget.reserve_rows(task) as part:
                 stored = StoredRows(blobs, self._matcher, part.records, task.event_mask, task.child_mask)
-                await Recheck(part, stored, findings, RangeReader(self._open_exchange, client, part)).run()
+                await Recheck(part, stored, findings, RangeReader(self._open_exchange, client)).run()
 
     async def _settle_marked_blocks(self) -> None:
         shown = {

@@ -1,4 +1,4 @@
-"""Under a range cap, the first read leaves each gap's last confirmation to the recheck."""
+"""Logs that no query under the range cap can hold together with another, and faults in either read."""
 
 from dataclasses import replace
 
@@ -7,12 +7,9 @@ from tests.scenarios.faults import (
     ZERO_BLOOMS,
     After,
     Backend,
-    Delay,
-    During,
     Lag,
     Reply,
     Route,
-    Stage,
     Times,
     cap_range,
     prune_silently,
@@ -30,14 +27,9 @@ EMPTY = Reply([], Route.RANGE)
 
 
 def is_wide_query(call, number):
-    """Admission's windows have no condition."""
-    has_condition = bool(call.addresses or call.topics)
-    return call.route == Route.RANGE and number in call.blocks and len(call.blocks) > 3 and has_condition
-
-
-def is_recheck_of_a_gap(call):
-    """Only the recheck leaves out the topics."""
-    return call.addresses and not call.topics and len(call.blocks) == RANGE_CAP and call.block > QUIET_BLOCK
+    return (
+        call.route == Route.RANGE and number in call.blocks and len(call.blocks) > 3 and bool(call.addresses)
+    )
 
 
 def omit_block_once(number):
@@ -76,19 +68,8 @@ ROWS = [
         omit_block_once(LOST_BLOCK + 150),
         chain=replace(CHAIN, child=range(LOST_BLOCK + 150, 19_000, 277)),
     ),
-    *(
-        define_row(
-            f"first_read_omits_an_isolated_log_and_{name}_before_the_recheck",
-            omit_block_once(LOST_BLOCK),
-            During(Stage.BACKFILL, Delay(1_000, Route.RANGE, is_recheck_of_a_gap), seconds=20),
-            restart_delays=(20,),
-            later_chain_options=options,
-            is_recheck_possible="recheck" not in options,
-        )
-        for name, options in (
-            ("the_level_is_lowered", {"required_assurance": "fetched"}),
-            ("the_recheck_is_turned_off", {"recheck": False}),
-        )
+    define_row(
+        "two_responses_omit_an_isolated_log", Times(2, lambda call: is_wide_query(call, LOST_BLOCK), EMPTY)
     ),
     define_row(
         "recheck_omits_the_same_log_after_other_omissions",
