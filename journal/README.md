@@ -21,6 +21,11 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Blocks below a log are complete only together with it](anchored-gaps.md)
 - [What counts as an endpoint's second read](recheck-evidence.md)
 - [Requiring the recheck by default](requiring-the-recheck.md)
+- [The recheck as the last confirmation of a gap: built and removed](provisional-gaps.md)
+- [A fetch counts as its endpoint's read](fetch-counts-as-a-read.md)
+- [Rechecking during the backfill](recheck-during-the-backfill.md)
+- [The recheck's data path](recheck-data-path.md)
+- [The level after an endpoint is added](added-endpoint.md)
 - [An endpoint that is wrong on every query gets no special case](sole-endpoint-wrong-on-every-query.md)
 - [Wrong answers and losses that have no fix](wrong-answers-without-a-fix.md)
 
@@ -76,6 +81,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 ## The head
 
+- [Overlapping the second read with the first](early-second-read.md)
 - [A year at the head](a-year-at-the-head.md)
 - [Where a block's time to its PostgreSQL rows goes](block-to-row.md)
 - [Following a dense chain](dense-chains.md)
@@ -90,6 +96,8 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 ## Leaders and metadata
 
+- [Work follows demand](work-follows-demand.md)
+- [The start and the leader at full size](start-and-leader-at-full-size.md)
 - [A leader for each chain](a-leader-for-each-chain.md)
 - [One chain's exception](chain-isolation.md)
 - [The change feed](change-feed.md)

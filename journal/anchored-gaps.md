@@ -54,7 +54,7 @@ Both bare cursors, with 10,000 blocks, a range cap of 500 and one boundary. Runs
 | 2,000 | Anywhere | 27 | 22 | 24 |
 | 600 | 8,192 or 10,000 | 54 | 0 | 0 |
 
-So for a boundary at any block the two changes cancel out. The whole system in virtual time, without roots or the block check, at 600 blocks per log and with a log placed up to 400 blocks behind the boundary:
+So for a boundary at any block the two changes cancelled out, and provisional gaps were removed later. The whole system in virtual time, without roots or the block check, at 600 blocks per log and with a log placed up to 400 blocks behind the boundary:
 
 | Other contracts | Wrong reads in 24 runs, at 850cc974 | Now |
 |---|---|---|

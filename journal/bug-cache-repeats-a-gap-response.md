@@ -9,3 +9,5 @@
 **What is left.** After those responses, two distinct queries that omit the same log and nothing else lose it, as they do a log between others.
 
 **Test.** `test_second_response_for_a_block_is_that_of_another_query`.
+
+Provisional gaps were [removed](provisional-gaps.md) afterwards, with this fix and its test.

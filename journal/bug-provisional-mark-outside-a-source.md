@@ -9,3 +9,5 @@ The watermark had a special case for that. The planner of copies had none, and t
 **Fix.** Only the blocks within a source's range are marked, and the special case is gone.
 
 **Test.** `test_recheck_of_the_blocks_of_a_source_leaves_it_no_provisional_block`.
+
+Provisional gaps were [removed](provisional-gaps.md) afterwards, with this fix and its test.

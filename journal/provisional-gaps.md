@@ -3,6 +3,14 @@
 **Problem.** With one endpoint the default made 2.6 to 3.2 floors of calls, where two reads need 2. The plan was to let the recheck confirm each gap and count, in place of further queries in the first read.
 **It gains 0.1 of a floor under a range cap, 0.5 on a quiet chain, and nothing under a result cap. All three targets are missed.**
 
+**Decision: removed.** Commit 0ad88575 built it, 7841cd7a is its last version, and 1885babf removes it. Net of the recheck's repetitions it saved 0.07 of a floor on `blocks-2000`, which is 3% of the time, and 13% on a quiet chain. Against that:
+
+- Two wrong responses lost an isolated log, where three were needed before. An independent tester (a model) [showed that](bug-cache-repeats-a-gap-response.md) within half an hour, and a [second regression](bug-provisional-mark-outside-a-source.md). Both were fixed, but only for a task's first 51 responses does the recheck make up for the missing read.
+- If the provider pruned such blocks before their recheck, lowering the level no longer ended the stall.
+- Every rule that asks whether a block may be served needed to know of a level below `fetched`.
+
+The three other changes under "Each change" stay, and so do the recheck's [starts at round numbers](anchored-gaps.md). The row `isolated_logs/two_responses_omit_an_isolated_log` keeps the three reads. The rest of this entry describes the removed design, whose figures are the columns "After".
+
 ## Accounting
 
 `python -m benchmarks.floor_accounting --rows blocks-2000 results-1000 children-180000 --seed 11 --runs 2 --floor-seconds 60`. Shares of the floor, as the mean of two seeds. Before is 850cc974.
