@@ -3,6 +3,8 @@
 **Found by** an older tester's script, which repairs a range with and without a false creation log. It passed under `"fetched"`, and stalled
 under `"rechecked"`, in 0.2.0 too (2 of 2 each).
 
+Two of the rules below [deleted true logs](bug-omission-deleted-a-system-log.md), and are gone: that of the index, and that of the bloom.
+
 **Symptom.** The only endpoint adds a creation log, a verification stores it, and the endpoint becomes right again. Then `repair` had one of two results:
 
 - The chain stalled with "its queries omit a log ..., and no other query has that log", and had no watermark (10 of 10 runs of the test).

@@ -6,11 +6,15 @@ import msgspec
 import numpy as np
 import pytest
 
+from chainfill.ingest.blocks.block_readings import BlockRoutes, list_readings
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_filter import compute_logs_bloom
+from chainfill.verification.blocks import build_verified_block
 from chainfill.verification.settlement import Reading, Undecided, settle_block
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven
 from tests.model.logs.builders import Log, build_batch
+from tests.verification.receipts import Block, parse_block
 
 A, B, SYSTEM = (
     Log(5, index, index, data=b"%d" % index, transaction_hash=bytes([index]) * 32) for index in range(3)
@@ -19,6 +23,7 @@ ALTERED = replace(B, data=b"altered")
 RENUMBERED = replace(B, log_index=0)
 OTHER_HASH = replace(B, transaction_hash=b"x" * 32)
 FALSE = replace(SYSTEM, transaction_index=500)
+NEGATIVE_INDEX = replace(SYSTEM, transaction_index=2**32 - 1)
 CHECKSUMS = compute_checksums(build_batch([A, B]).transaction_hash.view(np.int64)).tobytes()
 HEADER = BlockHeader(5, bytes(32), bytes(32), 0, transaction_count=2, transaction_checksums=CHECKSUMS)
 QUERY, PROVEN, CONSISTENT, MISMATCH = None, Proven(), Consistent(False), Mismatch("root")
@@ -39,6 +44,16 @@ CASES = {
     "root_refuses_a_listed_log": ([A], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A]),
     "one_endpoint_removes_no_system_log": ([A, SYSTEM], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, SYSTEM]),
     "one_endpoint_removes_no_unlisted_log": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, FALSE]),
+    "two_omissions_remove_no_unlisted_log": (
+        [A, FALSE],
+        [(0, QUERY, [A]), (0, PROVEN, [A]), (1, QUERY, [A])],
+        [A, FALSE],
+    ),
+    "other_endpoint_removes_no_log_with_a_negative_index": (
+        [A, NEGATIVE_INDEX],
+        [(0, QUERY, [A, NEGATIVE_INDEX]), (0, PROVEN, [A]), (1, QUERY, [A])],
+        [A, NEGATIVE_INDEX],
+    ),
     "root_allows_a_system_log": (
         [A],
         [(0, QUERY, [A]), (0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])],
@@ -77,9 +92,9 @@ CASES = {
 }
 
 
-def settle_logs(stored, readings, has_logs_outside_root=False):
+def settle_logs(stored, readings, has_logs_outside_root=False, header=HEADER):
     readings = [Reading(index, build_batch(logs), verdict) for index, verdict, logs in readings]
-    result = settle_block(build_batch(stored), readings, HEADER, has_logs_outside_root)
+    result = settle_block(build_batch(stored), readings, header, has_logs_outside_root)
     return None if isinstance(result, Undecided) else result.logs
 
 
@@ -110,7 +125,7 @@ def test_chain_with_system_logs_keeps_them_but_no_log_far_beyond_the_block():
     [
         (PROVEN, True, True, False, True),
         (PROVEN, False, False, True, False),
-        (Consistent(True), False, False, False, False),
+        (Consistent(True), False, False, True, False),
         (Consistent(True), True, False, False, False),
         (Consistent(True), False, True, False, False),
         (Consistent(False), False, False, False, False),
@@ -128,3 +143,45 @@ def test_receipt_removes_a_log_only_with_the_root(
     ]
     settled = settle_block(stored, readings, header, has_logs_outside_root)
     assert settled.logs == (served if is_removed else stored)
+
+
+OUTSIDE_BLOOM, EXACT_BLOOM = replace(B, address=b"f" * 20), Consistent(True)
+BLOOM_HEADER = msgspec.structs.replace(HEADER, logs_bloom=compute_logs_bloom(build_batch([A])).to_bytes(256))
+HONEST_READINGS = (1, QUERY, [A]), (1, EXACT_BLOOM, [A])
+
+
+@pytest.mark.parametrize(
+    ("log", "other_readings", "has_logs_outside_root", "is_refused"),
+    [
+        (OUTSIDE_BLOOM, HONEST_READINGS, False, True),
+        (OUTSIDE_BLOOM, HONEST_READINGS, True, False),
+        (B, HONEST_READINGS, False, False),
+        (replace(SYSTEM, address=b"f" * 20), HONEST_READINGS, False, False),
+        (OUTSIDE_BLOOM, [(1, QUERY, [A]), (1, CONSISTENT, [A])], False, False),
+        (OUTSIDE_BLOOM, [(1, QUERY, [A, OUTSIDE_BLOOM]), (1, EXACT_BLOOM, [A])], False, False),
+        (OUTSIDE_BLOOM, [(1, EXACT_BLOOM, [A])], False, False),
+    ],
+)
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_block_is_refused_if_the_bloom_and_another_endpoint_exclude_a_shown_log(
+    log, other_readings, has_logs_outside_root, is_refused, is_stored
+):
+    readings = [(0, QUERY, [A, log]), (0, CONSISTENT, [A, log]), *other_readings]
+    logs = settle_logs([A, log] if is_stored else [A], readings, has_logs_outside_root, BLOOM_HEADER)
+    assert logs == (None if is_refused else build_batch([A, log]))
+
+
+def test_stored_log_that_the_bloom_excludes_is_neither_removed_nor_served():
+    assert settle_logs([A, OUTSIDE_BLOOM], HONEST_READINGS, header=BLOOM_HEADER) is None
+
+
+def test_receipt_outside_the_root_removes_no_log_before_the_profile_is_shared():
+    block = Block()
+    block.add_receipt([32], cumulativeGasUsed="0x0")
+    profile = ChainProfile("ethereum", has_logs_outside_root=True)
+    stored = build_verified_block(*parse_block(block.header, block.receipts), profile).logs
+    block.receipts[-1]["logs"].clear()
+    receipts = build_verified_block(*parse_block(block.header, block.receipts), profile)
+    assert receipts.verdict == PROVEN and len(receipts.logs) == len(stored) - 1
+    readings = [Reading(0, stored), *list_readings(0, BlockRoutes(receipts.header, None, None, receipts))]
+    assert settle_block(stored, readings, receipts.header, False).logs == stored

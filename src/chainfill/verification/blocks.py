@@ -79,7 +79,8 @@ def build_verified_block(header: BlockHeader, receipts: Receipts, profile: Chain
         return VerifiedBlock(header, Unavailable(str(error), has_receipts=True), LogBatch.empty())
     if logs and (logs.block_timestamp != header.timestamp).any():
         logs = replace(logs, block_timestamp=np.full(len(logs), header.timestamp))
-    return VerifiedBlock(header, verdict, logs, receipts.transaction_hashes.tobytes())
+    hashes = receipts.transaction_hashes.tobytes()
+    return VerifiedBlock(header, verdict, logs, hashes, profile.has_logs_outside_root)
 
 
 def restore_transaction_hashes(header: BlockHeader, receipts: Receipts) -> Receipts:

@@ -8,6 +8,8 @@
    Otherwise the block is undecided.
 4. A log that nothing shows any more may have been pruned. It is false if the root excludes it from the
    receipt of its transaction.
+5. Without a root, a log of a listed transaction leaves the block undecided if the bloom excludes it, and an
+   endpoint whose receipts reproduce that bloom lacks it. It is false, unless it is a listed system log.
 """
 
 from collections.abc import Iterable, Sequence
@@ -22,12 +24,17 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_comparison import match_any_hash, merge_responses
+from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.rpc.validation import sort_logs
 from chainfill.verification.comparison import have_same_logs
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
 
 MAX_SYSTEM_TRANSACTIONS = 16
 """Their indexes follow those of the header's transactions. A log far beyond needs every endpoint's word."""
+DISPUTED_LOG_REASON = (
+    "its bloom and an endpoint's receipts exclude a log, which `chainfill repair` removes once no endpoint "
+    "serves it"
+)
 
 
 class Reading(NamedTuple):
@@ -38,7 +45,7 @@ class Reading(NamedTuple):
     verdict: Verdict | None = None
     """Of the receipts that had them. None for `eth_getLogs`."""
     transaction_hashes: bytes = b""
-    """Of those receipts, concatenated."""
+    """Of those receipts, concatenated. Empty if some of them may lie outside the root."""
 
 
 class Settled(NamedTuple):
@@ -74,6 +81,8 @@ def settle_block(
         return Undecided(
             "its reads have different logs for one transaction, and no receiptsRoot decides", endpoint_count
         )
+    if proven is None and header and not has_logs_outside_root and _has_disputed_log(logs, readings, header):
+        return Undecided(DISPUTED_LOG_REASON, endpoint_count)
     if proven is None and have_same_logs(logs, stored) and _is_refuted(stored, readings):
         return Undecided("no endpoint serves receipts that reproduce its receiptsRoot")
     # Receipts may number logs in another way than `eth_getLogs`, which has numbered the other blocks.
@@ -115,13 +124,28 @@ def has_exact_receipts(reading: Reading) -> bool:
     return isinstance(verdict, Proven) or (isinstance(verdict, Consistent) and verdict.is_bloom_confirmed)
 
 
+def _has_disputed_log(logs: LogBatch, readings: Sequence[Reading], header: BlockHeader) -> bool:
+    """Tell whether rule 5 applies to one of `logs`."""
+    witnesses = {item.endpoint_index for item in readings if has_exact_receipts(item)}
+    witnesses &= {item.endpoint_index for item in readings if item.verdict is None}
+    bloom = int.from_bytes(header.logs_bloom or b"")
+    for index in witnesses:
+        own = (item.logs for item in readings if item.endpoint_index == index)
+        lacked = reduce(subtract_shown_logs, own, logs)
+        if compute_logs_bloom(lacked.take(_find_listed_transactions(lacked, header))) & ~bloom:
+            return True
+    return False
+
+
 def _find_listed_transactions(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
     listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
     return np.isin(compute_checksums(logs.transaction_hash.view(np.int64)), listed)
 
 
 def _find_possible_indexes(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
-    return logs.transaction_index < (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
+    """Some nodes give a system transaction a negative index, of which the low 32 bits are stored."""
+    end_index = (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
+    return logs.transaction_index.astype(np.int32) < end_index
 
 
 def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:
@@ -162,7 +186,9 @@ def _add_logs_outside_root(
     outside = unite_outside_logs(versions)
     if outside:
         is_listed = _find_listed_transactions(outside, header) & (not has_logs_outside_root)
-        fits_block = _find_possible_indexes(outside, header)
+        # An index counts only against a log that some endpoint shows: all of them may have pruned it.
+        is_shown = match_any_hash(outside, unite_outside_logs(item.logs for item in queried)) >= 0
+        fits_block = _find_possible_indexes(outside, header) | ~is_shown
         # Some nodes list a system transaction, so the only endpoint's receipts remove no stored log.
         is_kept = ~is_listed | (match_any_hash(outside, stored) >= 0)
         endpoints = {reading.endpoint_index for reading in queried}

@@ -46,6 +46,8 @@ class VerifiedBlock(Struct, frozen=True):
     """The receipts' logs of this block, sorted and with timestamps."""
     transaction_hashes: bytes = b""
     """Of the receipts, concatenated."""
+    may_have_system_receipts: bool = False
+    """The verdict has allowed for receipts outside the root, which the chain's shared profile may not yet."""
 
     @property
     def is_complete(self) -> bool:

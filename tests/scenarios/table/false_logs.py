@@ -15,7 +15,16 @@ from tests.scenarios.faults import (
     When,
     prune_silently,
 )
-from tests.scenarios.scenario import RECHECKED, WITH_ROOT, Endpoint, Outcome, Scenario
+from tests.scenarios.scenario import (
+    EXACT,
+    RECHECKED,
+    STALLED,
+    WITH_ROOT,
+    WITHOUT_ROOT,
+    Endpoint,
+    Outcome,
+    Scenario,
+)
 
 FALSE_BLOCK = 205
 CHAIN = Chain(400, own=range(7, 400, 10), other=range(5, 400, 10), child=[153, 253, 303])
@@ -96,12 +105,23 @@ def build_row(name, faults, expected=RECHECKED, **options):
     return Scenario(name, expected, faults, CHAIN, is_every_query_wrong=True, **options)
 
 
+WITHHELD_RECEIPTS = When(lambda call: call.block == FALSE_BLOCK, Reply(None, Route.RECEIPTS))
 REPAIR = {"repair_delay": FAULT_SECONDS + 5}
 RESTART = {"restart_block": 390}
 
 ROWS = [
     *(
         build_row(f"{name}_is_refuted", [During(Stage.BACKFILL, add_log(log))], variants=WITH_ROOT, **RESTART)
+        for name, log in FALSE_LOGS.items()
+    ),
+    *(
+        build_row(
+            f"{name}_is_refused",
+            [During(Stage.BACKFILL, add_log(log))],
+            frozenset({Outcome.WITHDRAWN}),
+            variants=WITHOUT_ROOT,
+            **RESTART,
+        )
         for name, log in FALSE_LOGS.items()
     ),
     build_row(
@@ -131,18 +151,25 @@ ROWS = [
     *(
         build_row(f"finding_about_{name}_ends", [end_at_examination(log)], min_hold_seconds=20, **options)
         for name, log, options in (
-            ("a_refuted_event", LISTED_EVENT, {"variants": WITH_ROOT}),
-            ("a_refuted_creation", LISTED_CREATION, {"variants": WITH_ROOT}),
-            (
-                "a_refuted_creation_of_an_earlier_leader",
-                LISTED_CREATION,
-                {"variants": WITH_ROOT, "restart_delays": (14,)},
-            ),
             ("a_repaired_event_of_no_transaction", FALSE_EVENT, REPAIR),
             ("a_repaired_creation_of_no_transaction", FALSE_CREATION, REPAIR),
             ("a_repaired_creation_of_a_listed_transaction", LISTED_CREATION, REPAIR),
             ("a_repaired_event", SYSTEM_LOGS["system_event"], REPAIR),
             ("a_repaired_creation", SYSTEM_LOGS["system_creation"], REPAIR),
+        )
+    ),
+    *(
+        build_row(
+            f"finding_about_{name}_ends",
+            [end_at_examination(log), During(Stage.BACKFILL, WITHHELD_RECEIPTS, seconds=12)],
+            min_hold_seconds=20,
+            variants=WITH_ROOT,
+            **options,
+        )
+        for name, log, options in (
+            ("a_refuted_event", LISTED_EVENT, {}),
+            ("a_refuted_creation", LISTED_CREATION, {}),
+            ("a_refuted_creation_of_an_earlier_leader", LISTED_CREATION, {"restart_delays": (14,)}),
         )
     ),
     *(
@@ -171,6 +198,31 @@ ROWS = [
             repair_delay=20,
         )
         for indexes in (range(6), range(7, 12), range(15, 20), range(15, 45))
+    ),
+    *(
+        Scenario(
+            f"{name}_is_in_the_receipts_of_endpoint_{index}",
+            EXACT,
+            faults[index],
+            CHAIN,
+            other_endpoints=[Endpoint(*faults[1 - index])],
+            expected_without_root=STALLED,
+        )
+        for name, log in FALSE_LOGS.items()
+        for faults in [([add_log(log, Route.DATA)], [])]
+        for index in range(2)
+    ),
+    *(
+        Scenario(
+            f"disputed_{name}_is_repaired",
+            EXACT,
+            [During(Stage.BACKFILL, add_log(log, Route.DATA), seconds=FAULT_SECONDS)],
+            CHAIN,
+            other_endpoints=[Endpoint()],
+            variants=WITHOUT_ROOT,
+            **REPAIR,
+        )
+        for name, log in FALSE_LOGS.items()
     ),
     build_row(
         "repair_keeps_the_events_of_pruned_blocks",

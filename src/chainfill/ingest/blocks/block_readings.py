@@ -50,7 +50,8 @@ def list_readings(endpoint_index: int, routes: BlockRoutes) -> list[Reading]:
     queries = (item for item in (routes.by_range, routes.by_hash) if item is not None)
     readings = [Reading(endpoint_index, item.logs) for item in queries]
     if (receipts := routes.receipts) and (receipts.logs or not isinstance(receipts.verdict, Unavailable)):
-        readings.append(Reading(endpoint_index, receipts.logs, receipts.verdict, receipts.transaction_hashes))
+        hashes = b"" if receipts.may_have_system_receipts else receipts.transaction_hashes
+        readings.append(Reading(endpoint_index, receipts.logs, receipts.verdict, hashes))
     return readings
 
 
