@@ -18,6 +18,10 @@ so the only evidence was one omission and a threshold.
 | With two endpoints, an unlisted transaction 16 or more beyond the block needs the word of both (older) | It no longer applies to a negative index, or to a stored log that neither shows | Both may have pruned it |
 | `FindingReview` ends a finding about a log that is not stored | Without a root, only once its block is saved and has no mark | As on a chain with system logs, it may be one that is yet to be stored |
 
+The stricter review made `queries_have_the_system_logs_and_half_of_the_others` stall without a root. That row had passed only because the review twice took true logs for false ones.
+Admission found no workaround for a block whose system log only the hash shows, and whose other logs only the receipts show. It now asks the hash only for what the
+receipts lack, and the row takes 20 virtual seconds instead of 50.
+
 **What remains.** If one endpoint shows a log at a positive index 16 or more beyond the block and another lacks it, it still counts as false. Without that threshold
 one faulty endpoint could add any log beside an honest one, or stall the chain. No chain is known to number its system logs so.
 

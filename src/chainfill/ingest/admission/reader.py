@@ -360,12 +360,12 @@ class WitnessReader:
         """Return a workaround if the receipts or the hash of the block show the `expected` logs."""
         for _ in range(REPEAT_COUNT):
             [block] = await fetch_verified_blocks(self.client, [header])
-            if block.is_complete and not find_missing_logs(expected, block.logs):
+            # Only the hash may show the system logs, and only the receipts some others.
+            missing = find_missing_logs(expected, block.logs) if block.is_complete else expected
+            if block.is_complete and not missing:
                 return Workaround(reads_blocks=True)
             for route in log_filter, UNFILTERED:
-                if not find_missing_logs(
-                    expected, await self.read_by_hash(header, route) or LogBatch.empty()
-                ):
+                if not find_missing_logs(missing, await self.read_by_hash(header, route) or LogBatch.empty()):
                     if block.is_complete:
                         self.client.report(ObservedProfile(ChainProfile(has_logs_outside_root=True)))
                     is_faulty = route is not log_filter
