@@ -49,12 +49,13 @@ Cancelling the terms after 3 s without etcd protected no write, since the fence 
 
 | It also | Now |
 |---|---|
-| Stopped the calls of a leader that was cut off, but 1.5 s or more after its successor had started | Each heartbeat is a lease. The peers wait for its end, and the leader grants no permit after it |
+| Stopped the calls of a leader that was cut off, but 1.5 s or more after its successor had started | Each heartbeat is a lease. The peers wait for its end, and after it the leader grants permits only for the head |
 | Told the workers that their findings might be unsaved. They drop one 5 s after the leader has heard it | The heartbeat to the workers says whether the leader can save. Without that, a kept term would have lost evidence of omissions |
-| Reset the time for which each endpoint had been silent | A chain restarts in its term after 1.5 s without a lease. At first only the recheck's clock stopped, [which gave a wrong answer](bug-lapsed-lease-counts-as-silence.md) |
+| Reset the time for which each endpoint had been silent | The head's calls go on without a lease, the recheck's clock stops, and a chain restarts in its term after an outage or a pause. At first the head's calls waited too, [which gave a wrong answer](bug-lapsed-lease-counts-as-silence.md) |
 
 A fixed lease of 1.5 s would stop all calls again and again once a round takes 0.6 s. So a member announces the timeout that its own write times give, up to 6 s, and the peers use the longer of that and their own.
-**The cost:** a leader whose own link to etcd has been slow is replaced after up to 6 s, where a fast peer took 1.5 s.
+**The cost:** a leader whose own link to etcd has been slow is replaced after up to 6 s, where a fast peer took 1.5 s. And with 2.5 s for each round trip to etcd, a backfill makes 6 calls a second instead of 33,
+since a round's write and read then use up most of the longest lease. Heartbeats that do not wait for the read would halve that. They were not tried.
 
 With all three etcd members paused for 10 or 25 s, in four runs before that restart was added, no chain moved and the calls stopped within 3 s. They resumed within a second, and the stores were exact.
 

@@ -148,6 +148,36 @@ def test_leader_commits_nothing_after_a_long_lapse_of_its_lease(cluster, outage_
     assert cluster.list_granting_names() == [name]
 
 
+def test_pause_of_the_process_counts_as_a_lapse_also_within_a_long_lease(cluster, monkeypatch):
+    [name] = cluster.list_granting_names()
+    for store in cluster.stores.values():
+        store.latency = 0.8
+    cluster.loop.run_for(30)
+    view, election = cluster.views[name][-1], cluster.elections[name]
+    assert not election.has_lapsed_since(view.lapse_count)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: cluster.loop.time() + 3.1)
+
+        assert election.has_lapsed_since(view.lapse_count)
+        cluster.loop.run_for(10)
+        assert election.has_lapsed_since(view.lapse_count)
+        assert not election.has_lapsed_since(cluster.views[name][-1].lapse_count)
+
+
+@pytest.mark.parametrize("latency", [0.8, 2.5])
+def test_store_that_suddenly_becomes_slow_restarts_no_chain(cluster, latency):
+    [name] = cluster.list_granting_names()
+    lapse_count = cluster.views[name][-1].lapse_count
+    for store in cluster.stores.values():
+        store.latency = latency
+
+    states = cluster.sample_states(cluster.list_granting_names, 60)
+
+    assert not cluster.elections[name].has_lapsed_since(lapse_count)
+    assert [name] in states[len(states) // 2 :]
+
+
 def test_store_that_becomes_slow_for_the_leader_alone_moves_nothing(cluster):
     [assignment] = cluster.list_assignments()
     for latency in 0.3, 0.6, 1.0, 1.5:
@@ -168,19 +198,22 @@ def test_coordinators_of_one_node_do_not_take_the_store_from_each_other(virtual_
         assert len({view.release_fence for views in cluster.views.values() for view in views} - {b""}) == 1
 
 
-def test_no_permit_is_granted_between_the_end_of_a_lease_and_its_renewal(virtual_loop):
+def test_only_the_head_gets_permits_between_the_end_of_a_lease_and_its_renewal(virtual_loop):
     async def check_permits():
         permits = LocalPermitSource(parse_config(CONFIG, Path()).chains)
+        start_time = permits.read_lease_clock()
         permits.renew_lease(time.monotonic() + 1)
-        await permits.acquire(PermitRequest("test", HEAD_PRIORITY))
+        await permits.acquire(PermitRequest("test", HEAD_PRIORITY, 1, 0))
         await asyncio.sleep(2)
-        request = asyncio.create_task(permits.acquire(PermitRequest("test", HEAD_PRIORITY)))
+        request = asyncio.create_task(permits.acquire(PermitRequest("test", 0, 1, 0)))
+        await asyncio.wait_for(permits.acquire(PermitRequest("test", HEAD_PRIORITY, 1, 0)), 0.1)
         await asyncio.sleep(60)
         assert not request.done()
 
         permits.renew_lease(time.monotonic() + 1)
 
         await asyncio.wait_for(request, 0.1)
+        assert permits.read_lease_clock() - start_time == pytest.approx(1, abs=0.1)
         permits.close()
 
     virtual_loop.run_until_complete(check_permits())

@@ -184,7 +184,7 @@ class Coordinator:
         self._resources.permits.renew_lease(view.lease_end_time)
         self._dispatcher.renewal_time = view.renewal_time
         self._update_dispatcher_state()
-        get_version = attrgetter("release_fence", "table.revision", "lapse_count")
+        get_version = attrgetter("release_fence", "table.revision", "has_lapsed", "lapse_count")
         if get_version(view) != get_version(previous):
             self._has_changes.set()
 
@@ -212,7 +212,7 @@ class Coordinator:
 
     def _decide_roles(self) -> dict[str, _Role]:
         roles = dict.fromkeys(self._chains, _Role())
-        for key, assignment in self._view.table.chains.items():
+        for key, assignment in () if self._view.has_lapsed else self._view.table.chains.items():
             if (assignment.name, assignment.incarnation) == (self._settings.name, self._incarnation):
                 chain = self._chains.get(key)
                 labels = list_endpoint_labels(chain) if chain else ()

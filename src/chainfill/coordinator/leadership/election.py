@@ -43,11 +43,10 @@ logger = logging.getLogger(__name__)
 MAX_BLOCKED_ROUNDS = 12
 """Rounds are counted and not timed, so that a pause of the whole process is no blockage."""
 RESIGN_TIMEOUT_SECONDS = 0.5
-MAX_LAPSE_SECONDS = 1.5
-"""A leader takes time without answers for the silence of its endpoints, and then stops waiting for them.
-
-So after this long without a lease, in which it could make no call, it restarts its chains in the same terms.
-"""
+MAX_ROUND_SECONDS = 10.0
+"""Without a lease the calls for the head go on, until a heartbeat fails or a round takes this long."""
+MAX_PAUSE_SECONDS = 3.0
+"""A leader takes time without calls for the silence of its endpoints, so a longer pause is a lapse."""
 
 
 @dataclass(frozen=True)
@@ -66,12 +65,9 @@ class ClusterView:
     """When the last heartbeat that precedes `table` was sent."""
     lease_end_time: float = -math.inf
     """From then on the other members may take this one's chains without its knowledge."""
+    has_lapsed: bool = False
+    """Until the next renewal this member runs no chain. It then starts them anew, in the same terms."""
     lapse_count: int = 0
-    """How often the lease was renewed over `MAX_LAPSE_SECONDS` after its end."""
-
-    def count_lapses(self, now: float) -> int:
-        """Including one that still lasts."""
-        return self.lapse_count + (now > self.lease_end_time + MAX_LAPSE_SECONDS)
 
     def is_outdated(self, now: float) -> bool:
         return now - self.renewal_time > RENEWAL_TIMEOUT_SECONDS
@@ -93,25 +89,44 @@ class Election:
         self._table_record: bytes | None = None
         self._has_responded = threading.Event()
         self._blocked_round_count = 0
+        self._tick_time = self._round_time = time.monotonic()
 
     async def run(self, store: MetadataStore) -> None:
         """Run until cancelled."""
-        has_warned = False
+        detector = asyncio.create_task(self._detect_lapses())
+        try:
+            await self._run_rounds(store)
+        finally:
+            detector.cancel()
+
+    async def _detect_lapses(self) -> None:
+        while True:
+            now = time.monotonic()
+            if now - self._tick_time > MAX_PAUSE_SECONDS or now - self._round_time > MAX_ROUND_SECONDS:
+                self._record_lapse("this process was paused, or the metadata store does not answer")
+            self._tick_time = now
+            await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    def _record_lapse(self, cause: str) -> None:
+        if (view := self._view).release_fence and not view.has_lapsed:
+            logger.warning("Cannot send heartbeats, so this node's chains wait: %s", cause)
+            self._publish_view(dataclasses.replace(view, has_lapsed=True, lapse_count=view.lapse_count + 1))
+
+    async def _run_rounds(self, store: MetadataStore) -> None:
         while True:
             try:
                 await self._run_round(store)
             except MetadataUnavailableError as error:
-                if self._view.release_fence and self._view.is_outdated(time.monotonic()) and not has_warned:
-                    logger.warning("Cannot send heartbeats, so this node's chains wait: %s", error)
-                    has_warned = True
+                if self._view.is_outdated(time.monotonic()):
+                    self._record_lapse(str(error))
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             else:
-                has_warned = False
                 await self._wait_for_next_round(store)
 
     def has_lapsed_since(self, lapse_count: int) -> bool:
         """Called on the main loop, whose own view may be older, as right after a pause of the process."""
-        return self._view.count_lapses(time.monotonic()) != lapse_count
+        is_paused = time.monotonic() - self._tick_time > MAX_PAUSE_SECONDS
+        return is_paused or self._view.lapse_count != lapse_count
 
     async def resign(self, store: MetadataStore) -> None:
         """Let the others take over at once. If the store is unavailable, they do after the timeout."""
@@ -144,6 +159,7 @@ class Election:
         members = [decode_member(value) for key, value in items.items() if key.startswith(MEMBER_PREFIX)]
         self._placement.observe_members(members, time.monotonic(), heartbeat_seconds)
         table = await self._update_table(store, fence, items)
+        self._round_time = time.monotonic()
         self._publish_view(
             ClusterView(
                 fence,
@@ -153,7 +169,7 @@ class Election:
                 self._view.account_shares,
                 start_time,
                 start_time + member.lease_seconds,
-                self._view.count_lapses(time.monotonic()),
+                lapse_count=self._view.lapse_count,
             )
         )
         await self._shares.update_shares(store, items.get(SHARES_KEY), members, self._publish_shares)

@@ -43,6 +43,7 @@ class LocalPermitSource:
         self._is_dispatch_imminent = False
         self._is_closed = False
         self._lease_end_time = math.inf
+        self._suspended_seconds = 0.0
 
     @property
     def is_suspended(self) -> bool:
@@ -50,9 +51,18 @@ class LocalPermitSource:
         return time.monotonic() >= self._lease_end_time
 
     def renew_lease(self, end_time: float) -> None:
-        """Grant permits only until `end_time`, a monotonic time. Later requests wait for a renewal."""
-        self._lease_end_time = end_time
+        """After `end_time`, a monotonic time, requests wait for a renewal.
+
+        Those for the head do not, since the follower would take the wait for the silence of its endpoints.
+        """
+        now = time.monotonic()
+        self._suspended_seconds += max(0.0, now - self._lease_end_time)
+        self._lease_end_time = max(end_time, now)
         self._request_dispatch()
+
+    def read_lease_clock(self) -> float:
+        """Return seconds that do not advance during a suspension, in which no worker gets an answer."""
+        return min(time.monotonic(), self._lease_end_time) - self._suspended_seconds
 
     def add_chain(self, config: ChainConfig, saved_state: bytes | None) -> None:
         self._pool.add_chain(config, saved_state, self._loop.time())
@@ -210,10 +220,8 @@ class LocalPermitSource:
 
     def _dispatch(self) -> None:
         self._is_dispatch_imminent = False
-        if self.is_suspended:
-            return
         now = self._loop.time()
-        permits, next_time = self._pool.dispatch(now)
+        permits, next_time = self._pool.dispatch(now, is_head_only=self.is_suspended)
         for permit in permits:
             self._callbacks.pop(permit.permit_id)(permit)
         if next_time < math.inf:

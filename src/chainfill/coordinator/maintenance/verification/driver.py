@@ -93,7 +93,7 @@ class VerificationDriver:
             worker_count,
             permits.describe_endpoints(name),
         )
-        self.planner.observe_load(load, time.monotonic())
+        self.planner.observe_load(load, permits.read_lease_clock())
 
     def submit_report(self, report: VerificationReport, callback: CommitCallback) -> None:
         """Call `callback` with None once the report is committed, or with the reason of its rejection."""
