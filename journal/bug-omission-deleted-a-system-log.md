@@ -20,7 +20,7 @@ so the only evidence was one omission and a threshold.
 
 The stricter review made `queries_have_the_system_logs_and_half_of_the_others` stall without a root. That row had passed only because the review twice took true logs for false ones.
 Admission found no workaround for a block whose system log only the hash shows, and whose other logs only the receipts show. It now asks the hash only for what the
-receipts lack, and the row takes 20 virtual seconds instead of 50.
+receipts lack, and the row takes 20 virtual seconds instead of 50. The review now counts the logs of all routes together (`tests/coordinator/test_finding_review.py`).
 
 **What remains.** If one endpoint shows a log at a positive index 16 or more beyond the block and another lacks it, it still counts as false. Without that threshold
 one faulty endpoint could add any log beside an honest one, or stall the chain. No chain is known to number its system logs so.

@@ -19,6 +19,7 @@ from msgspec import UNSET
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
+from chainfill.ingest.admission.witnesses import unite_logs
 from chainfill.ingest.blocks.block_readings import BlockRoutes, list_readings, read_routes
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import DiscardFetches, MarkWrongBlocks, RecordKind
@@ -183,11 +184,13 @@ class FindingReview:
 
 
 async def _read_absence(client: EndpointClient, log: ReferenceLog) -> BlockRoutes | None:
-    """Return the routes of the block of `log`, or None unless they answer and all lack it."""
+    """Return the routes of the block of `log`, or None unless they answer and together lack it."""
     routes = await read_routes(client, [build_reference_filter(log)], log.block_number)
     if routes.header is None or routes.by_range is None or routes.by_range.may_be_truncated:
         return None
-    return None if any(len(item.logs) >= log.log_count for item in _select_readings(routes, log)) else routes
+    # Only a query may show the system logs, and only the receipts some others.
+    shown = unite_logs(*(item.logs for item in _select_readings(routes, log)))
+    return None if len(shown) >= log.log_count else routes
 
 
 def _select_readings(routes: BlockRoutes, log: ReferenceLog) -> list[Reading]:
