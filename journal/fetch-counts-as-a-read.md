@@ -24,6 +24,8 @@ Both end once the endpoint has omitted or truncated logs, has a finding, or has 
 
 **The price.** If one endpoint omits a log from every query, and the other omits the same log once, from the fetch, undetected by the range proof, it stays missing until the block check. The third read used to find it.
 The rows `first_read/` of the scenario table pair the first fault with lagging backends, an older database, rare `[]` and a late cap. Those are exact.
+`fetch_omits_a_log_that_the_other_endpoint_never_has` has the bad case, with 11 logs, as an expected failure. On four seeds it stayed wrong three times. At 850cc974 it was exact three times, and once wrong until a repair.
+If the second endpoint also omits logs that the first has served, the row was exact on six of six seeds.
 
 ## Keeping a task on one endpoint
 

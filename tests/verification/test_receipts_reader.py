@@ -57,6 +57,7 @@ def check_proven(network, blocks):
 @pytest.mark.parametrize(
     "reply", [Error("x"), GETH_PRUNED, Error("response too large"), None, [], HttpStatus(403)]
 )
+@pytest.mark.usefixtures("without_hedges")
 async def test_any_failure_of_the_block_method_leads_to_the_transactions(reply):
     async with open_network(CHAIN, [Reply(reply, Route.BLOCK_RECEIPTS)]) as network:
         check_proven(network, await read_blocks(network))
@@ -66,6 +67,7 @@ async def test_any_failure_of_the_block_method_leads_to_the_transactions(reply):
         assert network.permits.describe_endpoints("test")[0].is_healthy
 
 
+@pytest.mark.usefixtures("without_hedges")
 async def test_batch_that_is_refused_with_any_text_is_read_in_single_calls(monkeypatch):
     handle_request = Provider.handle_request
 
@@ -80,6 +82,7 @@ async def test_batch_that_is_refused_with_any_text_is_read_in_single_calls(monke
         assert network.count_calls("eth_getTransactionReceipt") == 0
 
 
+@pytest.mark.usefixtures("without_hedges")
 async def test_response_over_the_size_limit_is_read_by_transaction():
     async with open_network(replace(CHAIN, own=[*CHAIN.own, *[12] * 40])) as network:
         network.client.transport._max_response_bytes = 20_000 // INDIVISIBLE_SIZE_FACTOR
@@ -87,6 +90,7 @@ async def test_response_over_the_size_limit_is_read_by_transaction():
         assert network.count_calls("eth_getTransactionReceipt")
 
 
+@pytest.mark.usefixtures("without_hedges")
 async def test_endpoint_without_receipts_is_not_asked_for_each_block():
     async with open_network(CHAIN, [NO_RECEIPTS]) as network:
         assert list_verdict_types(await read_blocks(network)) == {Unavailable}
@@ -146,6 +150,7 @@ async def test_probe_of_damaged_blocks_is_not_final_and_damage_never_downgrades(
         assert network.permits.get_profile("test") == profile and profile.receipt_encoding == "ethereum"
 
 
+@pytest.mark.usefixtures("without_hedges")
 async def test_retries_of_a_damaged_block_do_not_repeat_its_transactions():
     async with open_network(CHAIN, [Omit(lambda log, _: log.block == 12, Route.RECEIPTS)]) as network:
         for _ in range(3):

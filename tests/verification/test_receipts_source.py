@@ -85,6 +85,7 @@ async def read_until_stall(network, monkeypatch):
     return ranges, reason
 
 
+@pytest.mark.usefixtures("without_hedges")
 async def test_reads_only_the_receipts_that_the_bloom_does_not_exclude():
     queries = []
     record_query = Reply(None, Route.LOGS, queries.append)

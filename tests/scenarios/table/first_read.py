@@ -12,11 +12,12 @@ from tests.scenarios.faults import (
     Reply,
     Route,
     Stage,
+    Times,
     cap_range,
     cap_results,
     cap_silently,
 )
-from tests.scenarios.scenario import EXACT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.scenario import EXACT, RECHECKED, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import omit_blocks
 
 NO_BLOCK_CHECK = {"block_check_calls_per_second": 0}
@@ -56,7 +57,8 @@ def build_row(chain_name, fault_name, is_first):
     ]
     return Scenario(
         f"{'first' if is_first else 'second'}_endpoint_has_{fault_name}_on_a_{chain_name}_chain",
-        EXACT,
+        # Under "fetched", the faulty endpoint is then the only one that reads the later blocks.
+        RECHECKED if fault_name == "an_older_database_for_a_while" else EXACT,
         faults[0],
         chain,
         variants=WITHOUT_ROOT,
@@ -71,4 +73,37 @@ ROWS = [
     for chain_name in CHAINS
     for fault_name in list_transient_faults()
     for is_first in (True, False)
+]
+
+
+def omit_block_once(number):
+    """Only the fetch names both addresses and topics."""
+
+    def is_fetch(call):
+        is_filtered = call.route == Route.RANGE and call.addresses and call.topics
+        return bool(is_filtered) and number in call.blocks and 20 < len(call.blocks) <= 400
+
+    return Times(1, is_fetch, omit_blocks([number], Route.RANGE))
+
+
+def build_single_omission_row(name, revealing_blocks=()):
+    (chain, cap), numbers = CHAINS["dense"], range(2_450, 5_900, 340)
+    return Scenario(
+        f"fetch_omits_a_log_that_{name}_never_has",
+        EXACT,
+        [*map(omit_block_once, numbers), cap],
+        chain,
+        variants=WITHOUT_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        other_endpoints=[
+            Endpoint(omit_blocks({*numbers, *revealing_blocks}, Route.DATA), cap, **NO_BLOCK_CHECK)
+        ],
+        chain_options={"required_assurance": "rechecked"},
+        timeout_seconds=120,
+    )
+
+
+ROWS += [
+    build_single_omission_row("the_other_endpoint"),
+    build_single_omission_row("an_endpoint_with_known_omissions", range(10, 2_000, 50)),
 ]
