@@ -2,7 +2,7 @@
 
 **Problem.** 0.2.0 served a range after one read, and took it back if the second differed. Beside an honest second endpoint, an independent tester (a model) got a first answer without 37 and 267 events in 2 of 10 runs. Under `"rechecked"`, 10 of 10 were exact.
 
-**Decision.** A chain without `required_assurance` requires `"rechecked"`, unless it has `recheck = false`. The calls are the same, since the second read was already made. [performance.md](../docs/performance.md#the-cost-of-the-recheck) has the time.
+**Decision.** A chain without `required_assurance` requires `"rechecked"`, unless it has `recheck = false`. The calls are the same, since the second read was already made. [performance.md](../docs/performance.md#at-the-providers-floor) has the time.
 
 ## Stores of earlier releases
 

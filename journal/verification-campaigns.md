@@ -168,3 +168,10 @@ The campaign now compares `event_count` and the new blocks' digest whenever the 
 - **The interrupted run is open.** Admission reported two omitted logs, each in the last block of a range near the head, and set a range cap of 68 and then 31, with boundaries. The history was fetched again twice, and 55 s of virtual time had passed.
   The guess is a false finding: a lagging backend answers `[]`, and catches up during the search. Anchor queries and the recheck now send ranges that end at a log, so they may make that likelier.
   The seed was not printed. It is probably 971126782, which was right in one rerun with 9,601 calls.
+
+## After the work on the recheck's speed
+
+`python -m benchmarks.virtual_faults --runs 80 --seed 915000`, at a5b1340a and at 850cc974, on a loaded machine. Both had 66 right, 12 rightly stalled and 2 wrongly stalled runs, and no wrong read.
+
+Seed 915006 stalled in both, 915015 only before, and 915061 only after. A seed does not repeat a run exactly: 915061 stalled in 2 of 4 runs after and in 0 of 3 before, and a fourth run before did not end within 200 s of real time.
+Its endpoint has a hidden cap, a shard boundary, and lagging backends for half of the calls. The first time, the stall outlasted those faults by 40 s without a reason. It is not traced, and may be a regression.

@@ -128,3 +128,101 @@ The full size did not fit on two zones' disks.
 - **Lookups** cost 25 ms of CPU with 240 holders, and 14 more in tunnels, against the 3.2 ms that 20,000 a second on 64 cores allow. Key-ordered copies would give one holder for each lookup, but need 240 bytes an event, four times these disks.
 
 The three clusters used 803 core-hours, of which the large one took 687.
+
+## With the recheck
+
+Questions that one machine could not answer: where the default's second read spends its time with 300 workers, whether 49 live chains still slow a backfill, and what power losses and clock jumps do on separate machines.
+The machines and the method are those of the first table. Each cluster had other machines, so runs of different commits are not strictly comparable. Every run checked its final lookup, and "exact" means that all events were compared too.
+
+### Before: 2.03 billion events, at 850cc974
+
+| | Half of the machines | 90% | Last |
+|---|---|---|---|
+| **Wall time: 139 s. Limit: 49 s** (18,343 core-seconds on 376 cores). That is 2.8 times | | | |
+| Workers connected | 10.0 s | 10.0 s | 10.0 s |
+| First 1% of the machine's logs fetched | 9.5 s | 10.5 s | 10.5 s |
+| Its last range read | 93.5 s | 112.1 s | 136.5 s |
+
+| Until 90% had read | Share |
+|---|---|
+| Cores computing | 43%: workers 21, simulators 9, tunnels and kernel 7, storage 3, index 2, lookups 1 |
+| Cores taken by the host; waiting for the disk; idle | 6%; 0.1%; 52% |
+| Sending; disk | 87 MB/s a machine; busy 5% of the time |
+| The workers' event loops | Computing 34%, **waiting in the recheck 28%, no task 28%**, the provider 3%, memory 2.5%, the store 2%, a permit 1.5% |
+
+Everything was fetched after 45 s, and **the recheck took the other 93 s**. For 48 s it ran at half of the fetch's rate, with the leader at 0.99 of its core, since each query asked for its own permit. Then came a tail of 43 s on 10 cores,
+in which tasks ended after one response to change their filters. The last machines were no slower than the median. Beside 49 chains the run took 145 s, with 119 terms.
+
+The wrong guess was that the worker's CPU time would matter most at this size, as it does on one machine.
+
+### After the main changes: 2.02 billion events, at 5447ebdf
+
+With [prefetched permits](start-and-leader-at-full-size.md), [tasks that keep their filters](provisional-gaps.md#each-change), a [recheck beside the fetch](recheck-during-the-backfill.md) and a [shorter data path](recheck-data-path.md).
+Those entries have each change's gain on one machine. At this size they were not measured apart.
+
+| | Half of the machines | 90% | Last |
+|---|---|---|---|
+| **Wall time: 65 s. Limit: 43 s** (16,288 core-seconds). That is 1.5 times | | | |
+| Workers connected | 7.5 s | 7.5 s | 7.5 s |
+| First 1% of the machine's logs fetched | 6.5 s | 7.0 s | 7.5 s |
+| Its last range read | 60.5 s | 62.0 s | 64.0 s |
+| All its copies written | 52.0 s | 53.0 s | 65.0 s |
+
+| Until 90% had read | Share |
+|---|---|
+| Cores computing | 70%: workers 35, simulators 16, tunnels and kernel 10.5, storage 5, index 2, lookups 2 |
+| Cores taken by the host; waiting for the disk; idle | 7.5%; 0.1%; 22.5% |
+| Sending; disk | 142 MB/s a machine; busy 9% of the time |
+| The workers' event loops | Computing 69%, no task 13%, the recheck 5%, memory 4%, the store 3%, a permit 3%, the provider 3% |
+| The leader | 0.82 to 0.98 of its core |
+
+The tail is 2 s, and its machines were no slower than the median. Beside 49 chains the run took 70 s, with 70 terms. When a machine with two coordinators and an etcd member lost its power at 28 s, it took 74 s,
+and the other two API servers refused no `latest` from the 15th second on. That machine did not lead the backfill.
+
+### The slowest run since: 2.02 billion events, at 1885babf, exact
+
+| | Half of the machines | 90% | Last |
+|---|---|---|---|
+| **Wall time: 105 s. Limit: 55 s** (20,687 core-seconds). That is 1.9 times | | | |
+| Workers connected | 7.0 s | 8.5 s | 8.5 s |
+| First 1% of the machine's logs fetched | 9.5 s | 9.5 s | 9.5 s |
+| Its last range read | 96.0 s | 97.5 s | 103.5 s |
+
+Cores were 56% busy and 40% idle. **The workers waited for permits 30% of the time**, and the leader used 0.95 to 1.0 of its core from the 12th second to the 96th. The last machine was a slow one, at 5,200 ns a log against 2,000.
+The next run on these machines, beside 49 chains, took 78 s and waited 1.6% of the time for permits. A slower machine under the leader would explain that, but it was not measured.
+
+### The last commit measured: 43128ef4
+
+| | Half of the machines | 90% | Last |
+|---|---|---|---|
+| **Wall time: 81 s. Limit: 53 s** (19,990 core-seconds). That is 1.5 times | | | |
+| Workers connected | 8.0 s | 8.0 s | 9.5 s |
+| First 1% of the machine's logs fetched | 8.5 s | 9.0 s | 9.0 s |
+| Its last range read | 67.5 s | 69.0 s | 79.5 s |
+| All its copies written | 59.5 s | 69.4 s | 81.0 s |
+
+Until 90% had read, cores were 76% busy (workers 35.5, simulators 17, tunnels and kernel 11, storage 6, index 5, lookups 2), 6% taken by the host and 18.5% idle. A machine sent 130 MB/s, and its disk was busy 9% of the time.
+The workers computed 74% of the time, had no task for 14%, and waited for permits for 1%. The leader used 0.8 to 0.9 of its core. The tail is 10 s, and is not traced. [performance.md](../docs/performance.md#full-scale) has the other runs.
+
+The runs since 5447ebdf used a fifth more CPU time than that one, and none matched its 65 s or its first commit after 3.9 s. The index processes' share has doubled, but the machines differed too, and the cause was not isolated.
+
+### Power losses and clock jumps
+
+During a backfill, one machine lost its power, then one zone with an etcd member, and then all machines. Each loss dropped the writes that had not been synced. Afterwards one zone's clocks jumped an hour forward, and another's an hour back.
+
+| | 9 machines, 182 million events, at 850cc974 | 50 machines, 1.22 billion events, at 1885babf |
+|---|---|---|
+| Saved when the machine, the zone and all lost power | 0, 2% and 33% | Under 0.1%, 0.7% and 40% |
+| The watermark, or the saved events beyond a reorg at the head, fell | Never | Never |
+| All events compared with the ground truth | Exact | Exact |
+
+So only the loss of all machines came at the peak. In the larger run, a race in the restart script left six storage nodes of all three zones down for 500 s. The recheck waited for the segments that only they had, and `stall_reason` advised another RPC endpoint.
+The backfill ended 16 s after they had started.
+
+### What broke, and what stands in the way
+
+- **etcd, under 188 API processes beside 50 chains.** They were started to verify the run of 78 s. From 17 s later until the run was stopped after another 220 s, etcd 3.4 timed out, grew to 1.7 GiB, and every `latest` was refused.
+  Half of that run's events were compared, and were exact. With one chain or five, the same processes did no harm. Whether it recovers without them was not tried.
+- **The leader's one core** has no slack at 300 workers. Its cost is [for each frame](start-and-leader-at-full-size.md), and no function stands out.
+- **Memory.** Workers stay within 512 MiB now. Storage nodes reached 593 MiB, and index processes 1.1 GiB in the merges after the backfill.
+- **Elections without a fault** remain in the first 20 s, [as the coordinators appear](work-follows-demand.md#moves).
