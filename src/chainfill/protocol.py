@@ -29,6 +29,7 @@ from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, ExchangeReport, Permit, PermitRequest
 from chainfill.rpc.endpoints.report_merging import is_mergeable, merge_reports
 from chainfill.rpc.execution_errors import ExecutionError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
 WORKER_PATH = "/v1/worker"
 STORE_ID_HEADER = "Chainfill-Store-Id"
@@ -526,7 +527,7 @@ class Channel(Generic[Incoming]):
         self._message_numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._has_output = asyncio.Event()
-        self._writer = asyncio.create_task(self._write_messages())
+        self._writer = spawn_task(self._write_messages(), FaultBoundary("A connection's writer"))
 
     def send(self, message: Struct) -> None:
         self._enqueue_message(message)
@@ -585,3 +586,6 @@ class Channel(Generic[Incoming]):
                 await self._socket.send_bytes(self._take_frame())
         except (ConnectionError, RuntimeError):  # uvloop raises the latter on a closed socket.
             pass  # `receive` reports it.
+        except Exception:
+            await self._socket.close()  # Both sides then connect again.
+            raise

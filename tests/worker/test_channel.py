@@ -1,6 +1,6 @@
 import asyncio
 from contextlib import closing
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +18,15 @@ async def test_frame_keeps_only_the_last_status_of_each_task():
             channel.send_later(message, 3600)
         channel.send(TaskStatus("a", 2, 5))
         assert WORKER_DECODER.decode(await frames.get()) == [*messages[1:], TaskStatus("a", 2, 5)]
+
+
+async def test_writer_that_fails_closes_the_connection(caplog):
+    is_closed = asyncio.Event()
+    with closing(Channel(Mock(close=AsyncMock(side_effect=is_closed.set)), LEADER_DECODER)) as channel:
+        channel.send(Heartbeat(1 << 64, None))
+        await asyncio.wait_for(is_closed.wait(), 30)
+        await asyncio.sleep(0)
+    assert "OverflowError" in caplog.text
 
 
 def build_report(permit_id, first_block, last_block, log_count=10):

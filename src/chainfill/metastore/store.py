@@ -8,6 +8,7 @@ from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Self
 
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
 WATCH_RETRY_SECONDS = 0.1
 FORMAT_VERSION_KEY = "format_version"
@@ -58,7 +59,8 @@ class _Watch:
     def __init__(self, follow_key: Callable[[], AsyncGenerator[bytes | None, None]]) -> None:
         self.value: bytes | None = None
         self.changed = asyncio.Event()
-        self.task = asyncio.create_task(self._follow(follow_key))
+        boundary = FaultBoundary("A watch of the metadata store")
+        self.task = spawn_task(boundary.run_with_restarts(lambda: self._follow(follow_key)), boundary)
 
     async def _follow(self, follow_key: Callable[[], AsyncGenerator[bytes | None, None]]) -> None:
         while True:

@@ -1,11 +1,13 @@
 """Confines an unexpected exception to one component, such as a chain, which restarts with backoff."""
 
 import asyncio
+import contextvars
 import logging
 import math
 import time
 import traceback
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
 
 from chainfill.runtime.errors import get_first_error
 
@@ -16,6 +18,9 @@ MAX_BACKOFF_SECONDS = 30.0
 RECOVERY_SECONDS = 3.0
 """A failure is reported until the component has run this long again."""
 MAX_REASON_LENGTH = 400
+
+_spawned_tasks: set[asyncio.Task[None]] = set()
+"""The event loop keeps only weak references."""
 
 
 class FaultBoundary:
@@ -75,3 +80,21 @@ class FaultBoundary:
                     raise
                 self.record_failure(error)
             await self.wait_for_retry()
+
+
+def spawn_task(
+    coroutine: Coroutine[Any, Any, None], boundary: FaultBoundary, context: contextvars.Context | None = None
+) -> asyncio.Task[None]:
+    """Start a task whose result nobody awaits. `boundary` records its exception.
+
+    For a loop that must keep running, pass `boundary.run_with_restarts(run)` as `coroutine`.
+    """
+
+    def observe_task(task: asyncio.Task[None]) -> None:
+        _spawned_tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            boundary.record_failure(error)
+
+    _spawned_tasks.add(task := asyncio.create_task(coroutine, context=context))
+    task.add_done_callback(observe_task)
+    return task

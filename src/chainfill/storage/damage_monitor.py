@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from chainfill.metastore.manifest import ObjectBlob
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.interface import ObjectStore
 
@@ -41,6 +42,7 @@ class DamageMonitor:
         self.loss_count = 0
         """Rises whenever an object becomes `LOST`."""
         self._objects = objects
+        self._boundary = FaultBoundary("The check of a damaged object")
         self._watches: dict[str, _Watch] = {}
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_CHECKS)
 
@@ -48,7 +50,7 @@ class DamageMonitor:
         """Check the object in the background until it is intact, and return the latest result."""
         if (watch := self._watches.get(blob.key)) is None:
             watch = self._watches[blob.key] = _Watch(blob, time.monotonic())
-            watch.task = asyncio.create_task(self._repeat_checks(watch))
+            watch.task = spawn_task(self._repeat_checks(watch), self._boundary)
             watch.task.add_done_callback(lambda _: self._watches.pop(blob.key))
         watch.blob, watch.call_time = blob, time.monotonic()
         return watch.condition

@@ -32,6 +32,7 @@ from chainfill.rpc.transport.compression import MIN_SAMPLE_BYTES, SAMPLE_BYTES, 
 from chainfill.rpc.transport.connection import Connection
 from chainfill.rpc.transport.pool import ConnectionPool
 from chainfill.runtime.budget import Budget
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.runtime.heap import Heap
 from chainfill.runtime.hedging import Hedger, RandomHangs
 from chainfill.runtime.offloading import run_kernels
@@ -321,7 +322,7 @@ class RpcTransport:
         self, endpoint: Endpoint, coroutine: Coroutine[Any, Any, None]
     ) -> asyncio.Task[None]:
         """Run `coroutine` until it ends, the tasks of `endpoint` are stopped, or the transport closes."""
-        task = asyncio.create_task(coroutine)
+        task = spawn_task(coroutine, FaultBoundary(f"A probe of {endpoint.label}"))
         self._background_tasks[task] = endpoint
         task.add_done_callback(self._background_tasks.pop)
         return task

@@ -6,6 +6,7 @@ from collections import Counter
 from contextlib import suppress
 
 from chainfill.metastore.manifest import ObjectBlob
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.errors import CorruptObjectError, ObjectStoreError
 from chainfill.storage.object_store.interface import ObjectStore
@@ -59,7 +60,8 @@ class CacheFills:
         self._miss_counts[blob.checksum] += miss_count
         is_due = self._miss_counts[blob.checksum] >= MISSES_BEFORE_FILL and blob.checksum not in self._tasks
         if is_due and len(self._tasks) < MAX_BACKGROUND_FILLS:
-            self._tasks[blob.checksum] = asyncio.create_task(self._download_in_background(blob))
+            boundary = FaultBoundary("A download into the cache")
+            self._tasks[blob.checksum] = spawn_task(self._download_in_background(blob), boundary)
 
     async def _download_in_background(self, blob: ObjectBlob) -> None:
         try:
