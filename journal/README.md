@@ -22,7 +22,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [What counts as an endpoint's second read](recheck-evidence.md)
 - [Requiring the recheck by default](requiring-the-recheck.md)
 - [The recheck as the last confirmation of a gap: built and removed](provisional-gaps.md)
-- [A fetch counts as its endpoint's read](fetch-counts-as-a-read.md)
+- [A fetch as its endpoint's read, built and removed](fetch-counts-as-a-read.md)
 - [Rechecking during the backfill](recheck-during-the-backfill.md)
 - [The recheck's data path](recheck-data-path.md)
 - [The level after an endpoint is added](added-endpoint.md)

@@ -1,5 +1,11 @@
 # A fetch counts as its endpoint's read
 
+**Built in 6c492425, and removed.** It lost logs that the third read finds (see "The price"), and two endpoints now take about a third longer again.
+No variant avoids that loss: only a second read of the same endpoint shows what its fetch has dropped, and nothing tells which endpoint is the faulty one.
+After the removal the bad row ended exact on seven of seven seeds. Two of them had a wrong read first. A trace of one showed that the faulty endpoint had made the fetch,
+so that the single omission hit the other one's recheck, and all three reads lacked the log. The marks `fetch LABEL` in a stored log count as an unknown pass.
+The rest of this file describes the design as it was built.
+
 **Problem.** With two endpoints, each read every range again after the fetch: three reads, and 3.94 times the floor on `provider_floor.py --floor-seconds 60 --rows two-endpoints`.
 The level needs two reads, one by each endpoint. But nothing recorded who had served a block, and the pool divided each task's calls between both.
 

@@ -77,7 +77,7 @@ Lists with topics are not exact either: a child's logs from before its creation 
 ### Two endpoints still cost 2.15
 
 Each reads every range, so each spends 1.07 of the floor on its own rate limit. Half of that is redundant only where one endpoint has served a whole range, and the backfill divides each task's calls
-among all endpoints. Tying tasks to endpoints would save it, but a task could then no longer use another endpoint's spare rate. It was built later: [fetch-counts-as-a-read.md](fetch-counts-as-a-read.md).
+among all endpoints. Tying tasks to endpoints would save it, but a task could then no longer use another endpoint's spare rate. It was built later, and removed: [fetch-counts-as-a-read.md](fetch-counts-as-a-read.md).
 
 ### Idle chains
 

@@ -20,7 +20,7 @@ from chainfill.ingest.sources.portal.messages import PortalAccess, PortalContrad
 from chainfill.ingest.transactions.responses import FieldValue, Transaction
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
-from chainfill.metastore.operations import ChildSetChange, FetchContext, FetchOrigin, RecordDifference
+from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.derived import CallDefinition, TransactionField
 from chainfill.model.config.model import ChainConfig, ChainDefinition
@@ -260,7 +260,6 @@ class CommitRequest(Struct, frozen=True, tag=3):
     """See `Repair`."""
     level: AssuranceLevel = AssuranceLevel.FETCHED
     is_from_portal: bool = False
-    origins: tuple[FetchOrigin, ...] = ()
 
 
 class TaskFinished(Struct, frozen=True, tag=4):

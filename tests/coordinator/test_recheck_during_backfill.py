@@ -78,10 +78,10 @@ def test_many_workers_read_each_block_once_and_the_last_tasks_are_short():
     max_task_count = 0
     while indexes or world.planner.leases:
         for index in indexes[:400]:
-            world.save_record(50 * index, 50 * index + 49, index // 5 % 2, DEFAULT_ROW_COUNT // 3)
+            world.save_record(50 * index, 50 * index + 49, DEFAULT_ROW_COUNT // 3)
         del indexes[:400]
         world.run_for(1)
         max_task_count = max(max_task_count, len(world.planner.leases))
     assert max_task_count == 240
-    assert (world.rechecked_block, world.compared_counts) == (LAST_BLOCK, [50_000, 50_000])
+    assert (world.rechecked_block, world.compared_counts) == (LAST_BLOCK, [100_000, 100_000])
     assert {task.last_block - task.first_block + 1 for task in world.tasks[-20:]} == {50}

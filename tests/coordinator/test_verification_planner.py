@@ -18,7 +18,7 @@ from chainfill.coordinator.maintenance.verification.planner import (
 )
 from chainfill.coordinator.maintenance.verification.task_ranges import DEFAULT_ROW_COUNT
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
-from chainfill.metastore.assurance import RECHECKED_MARK, get_fetch_mark
+from chainfill.metastore.assurance import RECHECKED_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import (
@@ -34,7 +34,7 @@ from chainfill.metastore.manifest import (
     SetSuspectRanges,
     SuspectRange,
 )
-from chainfill.metastore.operations import Append, Assure, FetchContext, FetchOrigin
+from chainfill.metastore.operations import Append, Assure, FetchContext
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
 from chainfill.protocol import VerificationMethod, VerificationReport, WrongBlock
@@ -125,9 +125,8 @@ class World:
             self.planner.release_task(task.id)
         return None
 
-    def save_record(self, first_block, last_block, endpoint_index=None, row_count=0):
-        """With `endpoint_index`, that endpoint alone has served the record."""
-        state, endpoints = self.state, self.chain.endpoints
+    def save_record(self, first_block, last_block, row_count=0):
+        state = self.state
         fingerprints = tuple(source.fingerprint for source in state.definition.sources)
         record = ManifestEntry(
             str(first_block),
@@ -138,10 +137,8 @@ class World:
             fingerprints,
             row_counts=(RowCount(last_block, 1, row_count),),
         )
-        marks = [] if endpoint_index is None else [get_fetch_mark(endpoints[endpoint_index])]
-        origins = tuple(FetchOrigin(mark, first_block, last_block) for mark in marks)
         context = FetchContext(state.definition.version, state.branch_epoch, last_block)
-        assert commit(state, Append(record, context, origins=origins)) is None
+        assert commit(state, Append(record, context)) is None
 
     def explain_stall(self):
         return explain_stall(self.state, self.planner, self.chain.endpoints)

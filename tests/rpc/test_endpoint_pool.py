@@ -95,42 +95,6 @@ def test_head_gets_the_rate_that_the_backfill_leaves_unused(backfill_count, expe
     assert (head_count, driver.now) == pytest.approx((expected_head_count, 20), rel=0.02)
 
 
-def test_requests_do_not_count_as_waiting_while_they_leave_another_endpoint_idle():
-    driver = Driver(build_chain(endpoint_count=2, max_requests_per_second=10))
-    driver.now = 10.0
-    driver.acquire(endpoint_index=1)
-    for _ in range(20):
-        driver.enqueue(preferred_endpoint=1)
-    assert driver.pool.get_waiting_count("test", driver.now) == 0
-    driver.pool.set_endpoint_excluded("test", 0, "it serves another network")
-    assert driver.pool.get_waiting_count("test", driver.now) == 20
-    driver.pool.set_endpoint_excluded("test", 0, None)
-    driver.acquire(endpoint_index=0)
-    assert driver.pool.get_waiting_count("test", driver.now) > 10
-
-
-def test_request_waits_for_its_preferred_endpoint_unless_another_one_is_idle_or_it_is_avoided():
-    driver = Driver(build_chain(endpoint_count=2, max_requests_per_second=10))
-    driver.now = 10.0
-    for index in [0] * 10 + [1] * 20:
-        driver.enqueue(endpoint_index=index)
-    driver.collect_permits(10)
-    ticket = driver.enqueue(-2, preferred_endpoint=1)
-    for _ in range(10):
-        driver.enqueue(-2, preferred_endpoint=1)
-    assert {permit.endpoint_index for permit in driver.collect_permits(8) if permit.permit_id >= ticket} == {
-        1
-    }
-    driver.collect_permits(10)
-    for _ in range(20):
-        driver.enqueue(-2, preferred_endpoint=1)
-    assert {permit.endpoint_index for permit in driver.collect_permits(20)} == {0, 1}
-
-    driver = Driver(build_chain(endpoint_count=2))
-    assert driver.acquire(preferred_endpoint=1).endpoint_index == 1
-    assert driver.acquire(preferred_endpoint=1, avoided_endpoints=0b10).endpoint_index == 0
-
-
 def test_head_goes_first_then_the_lowest_block():
     driver = Driver(build_chain(max_requests_per_second=5))
     tickets = [driver.enqueue(block) for block in (30, 10, 20)]

@@ -11,6 +11,4 @@ def add_commit_request(entry: PendingEntry, request: CommitRequest) -> Rejection
         return None  # Sent again after a reconnection.
     if request.replaces:
         return add_operation(entry, Compact(request.record, request.replaces))
-    return add_operation(
-        entry, Append(request.record, request.context, level=request.level, origins=request.origins)
-    )
+    return add_operation(entry, Append(request.record, request.context, level=request.level))

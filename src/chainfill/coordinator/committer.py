@@ -150,7 +150,6 @@ class Committer:
                 16 + len(record.sources) + len(record.row_counts) + len(request.replaces)
             )
             size += 32 * len(request.context.input_fingerprints)
-            size += 32 * (16 + len(record.sources)) * len(request.origins)
             if count and size > MAX_PAYLOAD_BYTES:
                 break
             count += 1

@@ -23,7 +23,7 @@ from chainfill.metastore.manifest import (
     SetAssurance,
 )
 from chainfill.model.assurance import AssuranceLevel
-from chainfill.model.config.model import MAX_BLOCK, Endpoint, Source
+from chainfill.model.config.model import MAX_BLOCK, Source
 
 RECHECKED_MARK = "rechecked"
 PROVEN_MARK = "proven"
@@ -36,8 +36,6 @@ UNDECIDED_MARK = "undecided"
 LEVEL_MARKS = {AssuranceLevel.RECHECKED: RECHECKED_MARK, AssuranceLevel.PROVEN: PROVEN_MARK}
 _FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK, UNDECIDED_MARK)
 """Any other mark is the name of a verification pass, and has the blocks that this pass has compared."""
-FETCH_MARK_PREFIX = "fetch "
-"""Such a mark has instead the blocks without a level whose rows are those that one endpoint has served."""
 
 MAX_RANGE_COUNT = 4096
 MAX_PASS_COUNT = 64
@@ -138,10 +136,9 @@ class Assurance:
         for name in self.list_passes()[:-MAX_PASS_COUNT]:
             del self._marks[name]
         blocks = mutation.first_block, mutation.last_block
-        ended = [DUE_MARK, *(name for name in self._marks if name.startswith(FETCH_MARK_PREFIX))]
         for key in product(mutation.kinds, mutation.fingerprints):
-            for mark in ended if marks else ():
-                self._marks[mark].get_blocks(*key).remove(*blocks)
+            if marks:
+                self._marks[DUE_MARK].get_blocks(*key).remove(*blocks)
             if PROVEN_MARK in marks:
                 self._marks[UNDECIDED_MARK].get_blocks(*key).remove(*blocks)
             for mark in marks or [DUE_MARK] * (not mutation.passes):
@@ -211,11 +208,6 @@ class Assurance:
             # The merged one has the blocks of both, so a very old comparison is refused, never accepted.
             earlier, later = self._clearings[:2]
             self._clearings[:2] = [_build_clearing(later.sequence, [earlier[1:], later[1:]])]
-
-
-def get_fetch_mark(endpoint: Endpoint) -> str:
-    """It is the same on all nodes, and changes with the URL."""
-    return FETCH_MARK_PREFIX + (endpoint.stored_label or endpoint.label)
 
 
 def _build_clearing(sequence: int, ranges: Sequence[BlockRange]) -> Clearing:

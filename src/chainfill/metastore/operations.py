@@ -143,15 +143,6 @@ class FetchContext:
     """Of the records from which they were copied."""
 
 
-class FetchOrigin(Struct, frozen=True, array_like=True):
-    """Blocks of a record whose rows rest on the responses of one endpoint alone."""
-
-    mark: str
-    """See `get_fetch_mark`."""
-    first_block: int
-    last_block: int
-
-
 @dataclass(frozen=True)
 class Append:
     """Add a record for blocks that its sources don't cover yet."""
@@ -162,7 +153,6 @@ class Append:
     """The head follower fetched the rows, from blocks of the stored header chain."""
     level: AssuranceLevel = AssuranceLevel.FETCHED
     """At `FETCHED`, the second read of a head record is due."""
-    origins: tuple[FetchOrigin, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -459,18 +449,7 @@ def _assure_record(state: ChainState, append: Append) -> Sequence[Mutation]:
     record, fingerprints = append.record, tuple(filter(None, append.record.sources))
     if append.level is AssuranceLevel.FETCHED and not append.is_head:
         context = append.context
-        return list_inherited_evidence(state, record, context.input_fingerprints, context.input_ids) + [
-            SetAssurance(
-                fingerprints,
-                item.first_block,
-                item.last_block,
-                append.level,
-                (record.kind,),
-                (item.mark,),
-                False,
-            )
-            for item in append.origins
-        ]
+        return list_inherited_evidence(state, record, context.input_fingerprints, context.input_ids)
     return [SetAssurance(fingerprints, record.first_block, record.last_block, append.level, (record.kind,))]
 
 

@@ -60,8 +60,6 @@ class ChainClient:
         """By endpoint index, as of its last backfill permit."""
         self.call_count = 0
         """Of the permits for log queries."""
-        self.is_sticky = False
-        """Its log queries should stay on one endpoint, since another one will repeat them."""
         self.hash_links = HashLinks()
         self.get_anchor: Callable[[int, int], Anchor | None] | None = None
         """If set, finalized headers need the anchor that it returns for their endpoint and last block."""

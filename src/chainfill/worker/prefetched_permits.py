@@ -2,8 +2,6 @@
 
 from collections import defaultdict, deque
 
-from msgspec.structs import replace
-
 from chainfill.model.config.method_weights import LOGS_METHOD
 from chainfill.protocol import MIN_PREFETCH_LIFETIME_SECONDS
 from chainfill.rpc.endpoints.observations import ChainIdCheck
@@ -62,8 +60,6 @@ class PrefetchedPermits:
         prefetched = Permit(
             permit.prefetch_id, permit.endpoint_index, 1, permit.limits, purpose=permit.purpose
         )
-        if request.preferred_endpoint is not None:
-            request = replace(request, preferred_endpoint=permit.endpoint_index)
         self._permits[_get_key(request)].extend([(now, prefetched)] * permit.prefetch_count)
 
     def end_request(self, request: PermitRequest) -> None:
@@ -127,5 +123,4 @@ def _is_routine(request: PermitRequest) -> bool:
 
 
 def _get_key(request: PermitRequest) -> _Key:
-    index = request.preferred_endpoint if request.endpoint_index is None else request.endpoint_index
-    return request.chain, request.is_topic_scan, request.get_purpose(), index
+    return request.chain, request.is_topic_scan, request.get_purpose(), request.endpoint_index

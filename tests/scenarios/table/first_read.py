@@ -1,6 +1,6 @@
-"""An endpoint's fetch counts as its read, while the other endpoint omits rare logs from every route.
+"""One endpoint has a transient fault in the fetch, while the other omits rare logs from every route.
 
-So a log is lost if the first one's fetch lacks it too, through a fault that only its recheck would notice.
+Only the first one's recheck can then find the logs that its fetch lacks.
 """
 
 from tests.scenarios.chain import Chain, Scattered
@@ -77,7 +77,7 @@ ROWS = [
 
 
 def omit_block_once(number):
-    """Only the fetch names both addresses and topics."""
+    """It hits the recheck instead if the other endpoint has made the fetch. Then no read has the log."""
 
     def is_fetch(call):
         is_filtered = call.route == Route.RANGE and call.addresses and call.topics

@@ -379,9 +379,9 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
         queries = history.estimate_queries(has_overhead=True)
         parts.append({LOGS: queries, HEADERS: queries * HEADERS_PER_QUERY})
         if definition.recheck is not False or level is AssuranceLevel.RECHECKED:
-            # The fetch counts as the read of one endpoint.
-            read_count = max(1, len(chain.endpoints) - (level is AssuranceLevel.RECHECKED))
-            recheck = {LOGS: history.estimate_queries(has_overhead=False) * RECHECK_OVERHEAD * read_count}
+            recheck = {
+                LOGS: history.estimate_queries(has_overhead=False) * RECHECK_OVERHEAD * len(chain.endpoints)
+            }
     if level is AssuranceLevel.RECHECKED:
         fixed_calls += recheck[LOGS]
         parts, recheck = [*parts, recheck], {}

@@ -29,7 +29,6 @@ class QueueKey(NamedTuple):
     is_pinned: bool
     is_log_query: bool
     is_background: bool
-    preferred_index: int | None
 
 
 class SavedEndpoint(msgspec.Struct):

@@ -149,7 +149,7 @@ class LocalPermitSource:
 
     def get_waiting_count(self, chain: str) -> int:
         """Count the backfill requests that wait for a permit."""
-        return self._pool.get_waiting_count(chain, self._loop.time())
+        return self._pool.get_waiting_count(chain)
 
     def get_limits_epoch(self, chain: str) -> int:
         """Return a number that rises whenever earlier permits may allow or trust more than later ones."""

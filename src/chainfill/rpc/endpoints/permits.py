@@ -51,8 +51,6 @@ class PermitRequest(Struct, omit_defaults=True):
     """It is granted only while no other request waits for the endpoint."""
     allowed_endpoints: int = 0
     """Bit mask of the endpoints among which the pool chooses, or 0 for all."""
-    preferred_endpoint: int | None = None
-    """It serves the request if it can, unless that would leave the rate of another one unused."""
     method: str = LOGS_METHOD
     """The calls are paced by its weight. The report corrects the charge for those of other methods."""
 

@@ -39,7 +39,7 @@ from chainfill.rpc.endpoints.permits import (
     ProbeReport,
     lowers_trust,
 )
-from chainfill.rpc.endpoints.rate_limiter import BURST_SECONDS, Grant, RateLimiter
+from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
 from chainfill.rpc.endpoints.state import HISTORY_PROBE_INTERVAL, EndpointState
 
 REMOVED_KEY_PREFIX = "removed "
@@ -55,8 +55,6 @@ STALL_MEMORY_SECONDS = 30.0
 STALE_HEAD_BLOCKS = 64
 PACING_MEMORY_SECONDS = 0.4
 MIN_SPARE_SHARE = 0.12
-MOVE_IDLE_SECONDS = 1.0
-"""An endpoint serves a request that prefers another one only after its rate has been unused for this long."""
 PREFETCH_SECONDS = 0.01
 """The permits prefetched with one take at most this much of the rate, so the slow start keeps its pace."""
 
@@ -250,19 +248,8 @@ class EndpointPool:
         for state in self._chains[chain_name].endpoints:
             state.limiter.enable_fast_start()
 
-    def get_waiting_count(self, chain_name: str, now: float = -math.inf) -> int:
-        """Return 0 while a further task could use an endpoint that the waiting ones leave idle."""
-        chain = self._chains[chain_name]
-        has_idle_endpoint = any(key.preferred_index is not None for key in chain.queues) and any(
-            state.limiter.has_limit
-            and state.is_healthy
-            and state.get_ready_time(False, False) < now - BURST_SECONDS
-            and state.is_admitted(chain.start_block)
-            and not (state.admission.findings or state.requires_address)
-            and self._serves_all_blocks(chain, state)
-            for state in chain.endpoints
-        )
-        return 0 if has_idle_endpoint else chain.backfill_count
+    def get_waiting_count(self, chain_name: str) -> int:
+        return self._chains[chain_name].backfill_count
 
     def get_limits_epoch(self, chain_name: str) -> int:
         return self._chains[chain_name].limits_epoch
@@ -415,14 +402,12 @@ class EndpointPool:
             mask = self._select_endpoints(chain, request, now)
         else:
             mask = 1 << request.endpoint_index
-        index = request.preferred_endpoint
         key = QueueKey(
             mask,
             request.priority == HEAD_PRIORITY,
             request.endpoint_index is not None,
             request.is_log_query,
             request.is_background,
-            index if index is not None and mask >> index & 1 and chain.endpoints[index].is_healthy else None,
         )
         heapq.heappush(chain.queues.setdefault(key, []), (_get_rank(chain, request), ticket))
 
@@ -498,17 +483,16 @@ class EndpointPool:
 
     def _choose_endpoint(self, chain: ChainEndpoints, key: QueueKey, now: float) -> tuple[float, int]:
         """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
-        best, (request, _) = (math.inf, False, 0, 0), chain.requests[chain.queues[key][0][1]]
+        best, (request, _) = (math.inf, 0, 0), chain.requests[chain.queues[key][0][1]]
         for index, state in enumerate(chain.endpoints):
             is_probed = (
                 state.is_admitted(request.priority) if key.is_log_query else state.probe_time > -math.inf
             )
             if key.endpoint_mask >> index & 1 and (key.is_pinned or is_probed):
                 window_time = state.limiter.window.get_ready_time(state.limit_call_count(request))
-                is_move = key.preferred_index not in (None, index)
-                rate_time = state.get_ready_time(key.is_head, key.is_pinned) + is_move * MOVE_IDLE_SECONDS
-                best = min(best, (max(now, window_time, rate_time), is_move, state.in_flight_count, index))
-        return best[0], best[3]
+                ready_time = max(now, window_time, state.get_ready_time(key.is_head, key.is_pinned))
+                best = min(best, (ready_time, state.in_flight_count, index))
+        return best[0], best[2]
 
     def _grant(self, chain: ChainEndpoints, key: QueueKey, endpoint_index: int, now: float) -> Permit:
         _, ticket = heapq.heappop(chain.queues[key])

@@ -36,7 +36,6 @@ from chainfill.storage.record_content import align_rows, read_record_children, r
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.discovery_check import DiscoveryCheck
-from chainfill.worker.tasks.fetch_origins import FetchOrigins
 from chainfill.worker.tasks.recheck_budget import RecheckBudget
 from chainfill.worker.tasks.removal_check import find_removal_objection
 from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
@@ -68,13 +67,9 @@ class TaskRunner:
         self._definition = view.definitions[task.definition_version]
         self._matcher = view.children.create_matcher(self._definition)
         self._log_scope = InvalidLogScope(self._definition.sources, self._matcher.child_sets)
-        is_own_read = not (task.replaces or task.settled_logs or task.portal)
-        is_shared = len(endpoints) > 1 and self._definition.required_level is AssuranceLevel.RECHECKED
-        self._origins = FetchOrigins(resources.link, endpoints) if is_own_read and is_shared else None
         self._client = ChainClient(
-            ChainConfig(self._definition, endpoints), resources.transport, self._origins or resources.link
+            ChainConfig(self._definition, endpoints), resources.transport, resources.link
         )
-        self._client.is_sticky = self._origins is not None
         self._discovery_check = DiscoveryCheck(self._matcher, task.event_mask, self._report_late_child)
         self._count_check = CountCheck(self._client)
         self._fetcher: LogSource | None = None
@@ -399,9 +394,6 @@ class TaskRunner:
             blocks,
             level=level,
             is_from_portal=task.portal is not None,
-            origins=self._origins.list_origins(record.first_block, record.last_block)
-            if self._origins
-            else (),
         )
         if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")

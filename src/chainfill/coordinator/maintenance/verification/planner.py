@@ -4,7 +4,8 @@ Rules:
 
 - The work of a pass is the complement of its blocks in the commit log, so it survives failovers and ends.
 - Each endpoint has its own recheck. Blocks are rechecked once all of these passes have confirmed them,
-  except those that are silent or lack the blocks. Its fetch may count instead: see `first_reads`.
+  except those that are silent or lack the blocks.
+  A fetch counts for none: see journal/fetch-counts-as-a-read.md.
 - A recheck that the watermark waits for also reads the saved blocks above a gap. No endpoint is passed over
   for those, since nothing waits for them yet.
 - A *late* recheck reads the blocks that have got their level without its endpoint. It is a pass of its own,
@@ -23,10 +24,6 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from chainfill.coordinator.maintenance.verification.check_rate import CheckRate
-from chainfill.coordinator.maintenance.verification.first_reads import (
-    collect_delegated_blocks,
-    list_confirmed_fetches,
-)
 from chainfill.coordinator.maintenance.verification.levels import list_evidence, list_promotions
 from chainfill.coordinator.maintenance.verification.passes import (
     UNDECIDED_BLOCKS_PER_TASK,
@@ -54,11 +51,10 @@ from chainfill.metastore.assurance import (
     UNDECIDED_MARK,
     WRONG_MARK,
     BlockRange,
-    get_fetch_mark,
 )
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_child_source_mask
-from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind, SetAssurance
+from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
 from chainfill.metastore.operations import Assure, Operation
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Endpoint
@@ -165,9 +161,6 @@ class VerificationPlanner:
         self._idle_seconds = self._busy_seconds = 0.0
         self._implausible_gaps: list[tuple[float, int, int]] = []
         """A heap, by the negative surprise."""
-        self._fetch_marks = list(map(get_fetch_mark, endpoints))
-        self._refuted_indexes: set[int] = set()
-        """Of the endpoints that have served a wrong block."""
         self._scans: dict[tuple[Pass, bool], _Scan] = {}
         """By whether the definition is the active one too."""
         self._obsolescence_time = -math.inf
@@ -304,8 +297,7 @@ class VerificationPlanner:
         operations: list[Operation] = []
         if (own_pass := lease.own_pass) is not None:
             names = own_pass.name, self.rechecks[own_pass.endpoint_index].name
-            evidence = [*list_evidence(lease.definition, task, report, *names, self._rechecks_proven_blocks)]
-            evidence += [] if wrong else self._list_confirmed_fetches(own_pass.endpoint_index, evidence)
+            evidence = list_evidence(lease.definition, task, report, *names, self._rechecks_proven_blocks)
             operations += (Assure(item, lease.sequence, task.fetch_epoch) for item in evidence)
         repaired = tuple(filter(self.wrong_blocks.is_repairable, report.repaired_blocks))
         for numbers, is_wrong in (wrong, True), (repaired, False):
@@ -318,10 +310,6 @@ class VerificationPlanner:
         lease.wrong_blocks.update(block.reference.block_number for block in report.wrong_blocks)
         if report.wrong_blocks or report.disputed_blocks or report.unconfirmed_ranges:
             self._scans.clear()
-        for index, mark in enumerate(self._fetch_marks) if report.wrong_blocks else ():
-            fetched = self._state.assurance.collect_blocks(mark, lease.definition.sources)
-            if any(fetched.overlaps(number, number) for number in lease.wrong_blocks):
-                self._refuted_indexes.add(index)
         for number in report.repaired_blocks:
             for item in self.passes:  # The one that has disputed it may never read it again.
                 item.undecided.remove(number, number)
@@ -412,33 +400,6 @@ class VerificationPlanner:
         step_count = range_count // RANGES_PER_SCAN_STEP
         return self._now + step_count * SCAN_STEP_SECONDS if step_count else -math.inf
 
-    def _counts_fetches(self, endpoint_index: int) -> bool:
-        """A fault that has shown since a fetch may have begun before it."""
-        limits = self._load.endpoints[endpoint_index].limits
-        has_fault = limits.has_omitted_logs or limits.truncation_count or limits.admission.findings
-        return not has_fault and endpoint_index not in self._refuted_indexes
-
-    def _list_confirmed_fetches(self, reader_index: int, evidence: list[SetAssurance]) -> list[SetAssurance]:
-        reader, assurance = self.rechecks[reader_index], self._state.assurance
-        return [
-            fetch
-            for index, item in enumerate(self.rechecks)
-            if index != reader_index and self._counts_fetches(index) and not self._is_overruled(reader)
-            for confirmation in evidence
-            if reader.name in confirmation.passes
-            for fetch in list_confirmed_fetches(assurance, confirmation, self._fetch_marks[index], item.name)
-        ]
-
-    def _collect_delegated_blocks(self, own_pass: Pass) -> Coverage:
-        """Return the blocks that the endpoint has fetched, and that another one's recheck is due to read."""
-        index = own_pass.endpoint_index
-        readers = [
-            (item.name, [self._get_pruned_blocks(item), *item.lacked_blocks, *item.deferred])
-            for item in (self.rechecks if own_pass in self.rechecks and self._counts_fetches(index) else ())
-            if item is not own_pass and not (item.is_stuck or item.is_silent or self._is_overruled(item))
-        ]
-        return collect_delegated_blocks(self._state.assurance, self._fetch_marks[index], readers)
-
     def _is_replaced(self, own_pass: Pass) -> bool:
         """Tell whether no range query of a recheck's endpoint works, and another endpoint has its blocks."""
         if own_pass.method is not VerificationMethod.RECHECK or not self._load.endpoints:
@@ -514,7 +475,6 @@ class VerificationPlanner:
         mark: str,
         skipped: Iterable[BlockRange],
         skips_rechecked_blocks: bool = False,
-        delegated: Coverage | None = None,
     ) -> list[SourceCoverage]:
         reads_proven_blocks = self._rechecks_proven_blocks and any(
             item.name == mark for item in self.rechecks
@@ -522,7 +482,6 @@ class VerificationPlanner:
         marks = [mark] if reads_proven_blocks else [mark, PROVEN_MARK]
         marks = [mark, RECHECKED_MARK] if skips_rechecked_blocks else marks
         coverages = [self._state.assurance.get_coverage(name) for name in marks]
-        coverages += [delegated] if delegated else []
         skipped_blocks = skipped if isinstance(skipped, BlockSet) else BlockSet(skipped)
         # Compared and leased blocks alternate once for each task, and mostly alike for all sources.
         memos: defaultdict[object, BlockSet] = defaultdict(BlockSet)
@@ -594,7 +553,6 @@ class VerificationPlanner:
             PROVEN_MARK if is_proof_required else own_pass.name,
             skipped,
             own_pass in self.rechecks and not self._awaits_all_blocks(own_pass, definition),
-            self._collect_delegated_blocks(own_pass),
         )
         unread_block_count = count_unclaimed_blocks(timelines, last_block) if unsaved else MAX_BLOCK
         for blocks in (*unsaved, *own_pass.growing_ranges) if unsaved else ():

@@ -449,12 +449,6 @@ class FilterStream:
             return proof.confirming_endpoints
         if self._has_mixed_numbering and self._numbering.endpoint_index is not None:
             return self._failed_endpoints or ~(1 << self._numbering.endpoint_index)
-        has_fault = (
-            self._stall.failure_count > 1 or self._lag_stall.failure_count > 0 or self._has_read_failed
-        )
-        has_fault |= any(limits.has_omitted_logs for limits in self._client.limits.values())
-        if self._client.is_sticky and not has_fault:
-            return 0
         return self._failed_endpoints or proof.confirming_endpoints
 
     def _combine_workarounds(self) -> Workaround:
