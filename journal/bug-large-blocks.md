@@ -28,6 +28,8 @@ With a limit of 1 GiB, 1.1 million transactions took a call each, for every read
 | 1.1 million transactions | Head of a cluster; history | None | 30; 36 | 4.9 GB; 4.2 GB | None |
 
 **Limits.** A declared transaction whose logs exceed the provider's caps for both `eth_getLogs` and its receipt cannot be read. A response has to begin within 9 s.
-The reported stall at a block of 60,000 logs on a slow mock did not show after these changes. Its cause was not traced.
+The reported stall at a block of 60,000 logs on a slow mock is a cost, and still open. That block had the chain's only logs, so it was the reference of every check of an empty range, and each check downloads it whole.
+One run requested it 58 times and took 69 s, and another was not done after 100 s. The watermark moved meanwhile. A header as the reference would be cheap, but shows neither a pruned backend nor a trailing log index, so I kept the checks.
+`tests/end_to_end/test_dense_reference_block.py` has the expected failure.
 
 **Tests.** `tests/ingest/test_large_blocks.py`.

@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
 
 import psutil
+import pyarrow as pa
 import pytest
 
 from chainfill.testbed.processes import CHAINFILL_COMMAND, is_running
@@ -61,7 +62,7 @@ def test_complete_export_to_an_http_1_0_proxy_ends_without_a_reset(indexer, rout
 
 
 @contextlib.contextmanager
-def serve_proxy(upstream_port, max_response_bytes):
+def serve_proxy(upstream_port, max_response_bytes=None, edit_response=bytes):
     """Yield the URL of an HTTP/1.0 proxy that ends each response without a reset, even a cut one."""
 
     class Handler(BaseHTTPRequestHandler):
@@ -71,7 +72,7 @@ def serve_proxy(upstream_port, max_response_bytes):
             with socket.create_connection(("127.0.0.1", upstream_port), timeout=60) as connection:
                 connection.sendall(f"{self.command} {self.path} HTTP/1.0\r\n{headers}\r\n".encode() + body)
                 with connection.makefile("rb") as file:
-                    self.wfile.write(file.read(max_response_bytes))
+                    self.wfile.write(edit_response(file.read(max_response_bytes)))
 
         def do_POST(self):
             self.do_GET()
@@ -112,6 +113,31 @@ def test_export_command_gets_a_late_error_through_a_proxy(indexer, tmp_path):
 
     assert result.returncode == 1 and "late failure" in result.stderr
     assert not path.exists()
+
+
+def drop_last_arrow_batch(response):
+    """What remains is a valid Arrow stream, since its end marker is optional."""
+    head, separator, body = response.partition(b"\r\n\r\n")
+    if b"arrow.stream" not in head:
+        return response
+    source = pa.BufferReader(body)
+    message_ends = [source.tell() for _ in pa.ipc.MessageReader.open_stream(source)]
+    return head + separator + body[: message_ends[max(0, len(message_ends) - 2)]]
+
+
+@pytest.mark.xdist_group("cut_responses")
+def test_verify_takes_no_export_that_was_cut_between_two_batches_for_the_stored_events(indexer):
+    def run_verify(edit_response):
+        with serve_proxy(indexer.port, edit_response=edit_response) as url:
+            command = [*CHAINFILL_COMMAND, "verify", indexer.config_path, "--url", url]
+            command += ["--from-block", "4000", "--to-block", "5000"]
+            return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+
+    indexer.wait_for_head()
+    result = run_verify(drop_last_arrow_batch)
+    assert result.returncode and "ended its response early" in result.stderr
+    assert "chainfill repair" not in result.stdout
+    assert run_verify(bytes).returncode == 0
 
 
 @pytest.mark.xdist_group("cut_responses")

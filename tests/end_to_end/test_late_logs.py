@@ -5,6 +5,7 @@ import time
 import pytest
 
 from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 from tests.harness.scripted_chain import build_address, build_log
 
@@ -53,6 +54,19 @@ def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_rechec
     indexer.kill()
     del chain._eth_getlogs
     indexer.start()
+    wait_until(lambda: count_late_events(indexer) == 3, "the repair of the block", 60)
+
+
+@pytest.mark.parametrize("has_receipts", [True, False])
+def test_late_block_is_complete_although_an_apply_precedes_its_recheck(testbed, chain, has_receipts):
+    if not has_receipts:
+        chain._eth_getblockreceipts = None
+    chain.add_log(LATE_BLOCK + 1, build_log(CONTRACT, "Ping()"))
+    indexer = index_late_block(testbed, chain, LATE_BLOCK + 1)
+    assert count_late_events(indexer) == 3 or not has_receipts
+    config = indexer.config_path.read_text().replace("rpc_urls", "chunk_size = 40000\nrpc_urls")
+    apply_config(testbed, indexer, config, "--wait")
+    del chain._eth_getlogs
     wait_until(lambda: count_late_events(indexer) == 3, "the repair of the block", 60)
 
 

@@ -1,5 +1,7 @@
 """The short seeded run, and the same steps against an indexer with one safeguard removed."""
 
+import asyncio
+
 import pytest
 
 from tests.promises import scenarios
@@ -80,3 +82,18 @@ async def test_checker_catches_planted_bug(directory, planted_bug, settings, run
     report = check_history(directory)
     print(report.format(example_count=1))
     assert report.broken_promises & expected_promises
+
+
+async def test_checker_catches_planted_bugs_in_the_status_and_the_keys(directory):
+    workload = Workload(seed=1, pause_seconds=0.15, action_interval=None, has_final_audit=False)
+    planted_bugs = "ignore_required_assurance resolve_previous_watermark serve_revoked_keys"
+    async with scenarios.start_scenario(
+        directory, workload, {"chain.event_count": 4_000}, planted_bug=planted_bugs, is_public=False
+    ) as scenario:
+        await scenario.wait_for_head()
+        # The watermark then stands still, so every query is compared with a status that has shown it.
+        await scenario.chain.control.post("/actions", action="pause")
+        await asyncio.sleep(10)
+    report = check_history(directory)
+    print(report.format(example_count=1))
+    assert report.broken_promises >= {Promise.REQUIRED, Promise.REPORTED, Promise.AUTHORIZED}

@@ -1,5 +1,6 @@
 """A short seeded run of each kind of operation, and the same steps with one safeguard removed."""
 
+import dataclasses
 import itertools
 
 import pytest
@@ -81,3 +82,13 @@ async def test_checker_catches_planted_bug(
     report = check_history(directory)
     print(report.format(example_count=1))
     assert expected_promise in report.broken_promises
+
+
+async def test_checker_catches_copies_that_ignore_zones(directory):
+    workload = dataclasses.replace(PLANTED_BUG_WORKLOAD, recovery_timeout=30)
+    options = {"planted_bug": "ignore_zones", "node_count": 7, "zone_count": 3}
+    async with start_operations(directory, workload, {}, **options) as operator:
+        await operator.lose_zone()
+    report = check_history(directory)
+    print(report.format(example_count=1))
+    assert Promise.ZONED in report.broken_promises

@@ -91,6 +91,8 @@ class Scenario:
     """A watermark that trails those by more counts as a stall."""
     is_every_query_wrong: bool = False
     """For a while, each endpoint that answers gives the same wrong logs to every range query."""
+    exact_variants: tuple[str, ...] = ()
+    """In these, no read is wrong despite `is_every_query_wrong`. Each other one is an expected failure."""
     is_recheck_possible: bool = True
     """False if no endpoint has all saved blocks any longer."""
     compares_indexes: bool = False
@@ -107,9 +109,16 @@ class Scenario:
 
     def get_expected(self, variant):
         expected = (variant == "no_root" and self.expected_without_root) or self.expected
+        return expected if self.is_read_once or self.has_wrong_read(variant) else expected - WRONG_READS
+
+    def has_wrong_read(self, variant):
+        """Tell whether the row shows a known issue: a wrong read of blocks that have been rechecked."""
+        return self.is_every_query_wrong and variant not in self.exact_variants and not self.is_read_once
+
+    @property
+    def is_read_once(self):
         options = self.chain_options
-        is_fetched = options.get("required_assurance") == "fetched" or options.get("recheck") is False
-        return expected if is_fetched or self.is_every_query_wrong else expected - WRONG_READS
+        return options.get("required_assurance") == "fetched" or options.get("recheck") is False
 
     @property
     def has_default_level(self):

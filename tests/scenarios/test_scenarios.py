@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.scenarios.__main__ import FETCHED_SUFFIX
 from tests.scenarios.scenario import WRONG_READS
 from tests.scenarios.table import CASES
@@ -18,6 +19,7 @@ KNOWN_FAILURES = Path(__file__).with_name("known_failures.txt").read_text().spli
 KNOWN_FAILURE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="It is listed in known_failures.txt"
 )
+WRONG_READ = mark_known_issue("Every endpoint that answers is wrong alike")
 FETCHED_ROW_INTERVAL = 8
 
 
@@ -29,8 +31,9 @@ def select_cases():
     for case, (row, variant) in CASES.items():
         sample, turn = divmod(zlib.crc32(row.name.encode()), len(row.variants))
         is_chosen = variant == row.variants[turn]
-        if is_chosen or row.expected_without_root:
-            yield pytest.param(case, marks=[KNOWN_FAILURE] * (case in KNOWN_FAILURES))
+        if is_chosen or row.expected_without_root or 0 < len(row.exact_variants) < len(row.variants):
+            marks = [KNOWN_FAILURE] if case in KNOWN_FAILURES else [WRONG_READ] * row.has_wrong_read(variant)
+            yield pytest.param(case, marks=marks)
         expects_less = row.expected & WRONG_READS and not row.is_every_query_wrong
         if is_chosen and row.has_default_level and (expects_less or sample % FETCHED_ROW_INTERVAL == 0):
             yield pytest.param(case + FETCHED_SUFFIX, marks=[KNOWN_FAILURE] * (case in KNOWN_FAILURES))
@@ -57,17 +60,5 @@ def test_scenario_has_an_expected_outcome(runner, case):
     result = json.loads(runner.stdout.readline())
     assert result["case"] == case
     assert result["is_expected"], f"{result['outcome']}: {result['details']}"
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/wrong-reads-at-the-head.md")
-@pytest.mark.parametrize(
-    "case",
-    [
-        "late_evidence/log_is_altered_while_the_other_endpoint_is_down/root",
-        "head/block_is_indexed_after_later_ones_without_receipts/no_root",
-    ],
-)
-def test_new_block_is_right_although_every_response_for_it_is_wrong(runner, case):
-    print(case, file=runner.stdin, flush=True)
-    assert not json.loads(runner.stdout.readline())["had_wrong_read"]
+    if not case.endswith(FETCHED_SUFFIX) and CASES[case][0].has_wrong_read(CASES[case][1]):
+        check_expected(not result["had_wrong_read"], result["details"])

@@ -16,6 +16,7 @@ from tests.scenarios.faults import (
     prune_silently,
 )
 from tests.scenarios.scenario import (
+    BOTH_VARIANTS,
     EXACT,
     RECHECKED,
     STALLED,
@@ -102,7 +103,7 @@ def add_to_queries(log, indexes):
 
 
 def build_row(name, faults, expected=RECHECKED, **options):
-    return Scenario(name, expected, faults, CHAIN, is_every_query_wrong=True, **options)
+    return Scenario(name, expected, faults, CHAIN, is_every_query_wrong=expected != EXACT, **options)
 
 
 WITHHELD_RECEIPTS = When(lambda call: call.block == FALSE_BLOCK, Reply(None, Route.RECEIPTS))
@@ -132,24 +133,28 @@ ROWS = [
     *(
         row
         for name, log in (FALSE_LOGS | SYSTEM_LOGS).items()
+        for options in [REPAIR | {"exact_variants": WITH_ROOT if name in FALSE_LOGS else ()}]
         for row in (
-            build_row(f"{name}_is_repaired", [start_at_block_check(add_log(log))], **REPAIR),
+            build_row(f"{name}_is_repaired", [start_at_block_check(add_log(log))], **options),
             build_row(
                 f"{name}_is_repaired_after_a_restart",
                 [start_at_block_check(add_log(log))],
                 restart_delays=(FAULT_SECONDS,),
-                **REPAIR,
+                **options,
             ),
             build_row(
                 f"{name}_is_repaired_beside_an_honest_endpoint",
                 [start_at_block_check(add_log(log))],
+                RECHECKED if name.startswith("system") else EXACT,
                 other_endpoints=[Endpoint()],
                 **REPAIR,
             ),
         )
     ),
     *(
-        build_row(f"finding_about_{name}_ends", [end_at_examination(log)], min_hold_seconds=20, **options)
+        build_row(
+            f"finding_about_{name}_ends", [end_at_examination(log)], EXACT, min_hold_seconds=20, **options
+        )
         for name, log, options in (
             ("a_repaired_event_of_no_transaction", FALSE_EVENT, REPAIR),
             ("a_repaired_creation_of_no_transaction", FALSE_CREATION, REPAIR),
@@ -162,6 +167,7 @@ ROWS = [
         build_row(
             f"finding_about_{name}_ends",
             [end_at_examination(log), During(Stage.BACKFILL, WITHHELD_RECEIPTS, seconds=12)],
+            EXACT,
             min_hold_seconds=20,
             variants=WITH_ROOT,
             **options,
@@ -193,6 +199,7 @@ ROWS = [
         build_row(
             f"repair_ends_a_finding_about_an_unsaved_block_from_queries_{indexes.start}_to_{indexes.stop}",
             [During(Stage.BACKFILL, add_to_queries(EARLY_CREATION, indexes), seconds=15), NO_RECEIPTS],
+            EXACT,
             endpoint_options={"history_start_block": 0},
             variants=WITH_ROOT,
             repair_delay=20,
@@ -228,6 +235,7 @@ ROWS = [
         "repair_keeps_the_events_of_pruned_blocks",
         [During(Stage.RESTART, prune_silently(250))],
         frozenset({Outcome.REPAIR_FAILED}),
+        exact_variants=BOTH_VARIANTS,
         repair_delay=5,
         **RESTART,
     ),

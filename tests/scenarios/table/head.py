@@ -166,6 +166,7 @@ ROWS = [
         LONG_CHAIN,
         expected_without_root=RECHECKED,
         is_every_query_wrong=True,
+        exact_variants=WITH_ROOT,
     ),
     follow(
         "some_transactions_never_have_receipts",

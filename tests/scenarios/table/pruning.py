@@ -30,6 +30,7 @@ from tests.scenarios.scenario import (
     RECHECKED,
     STALLED,
     UNDECIDABLE,
+    WITH_ROOT,
     Endpoint,
     Scenario,
 )
@@ -91,6 +92,7 @@ ROWS = [
         "receipts_are_emptied_and_blooms_are_full",
         DETECTED,
         [Omit(lambda log, _: log.block < BOUNDARY, Route.DATA), FULL_BLOOMS],
+        exact_variants=WITH_ROOT,
         expected_without_root=UNDECIDABLE,
         journal="undecidable-omissions.md",
         is_every_query_wrong=True,

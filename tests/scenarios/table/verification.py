@@ -160,6 +160,7 @@ ROWS = [
         other_endpoints=[Endpoint(RANGE_CAP, is_added=True)],
         restart_block=790,
         is_every_query_wrong=True,
+        exact_variants=WITH_ROOT,
     ),
     Scenario(
         "second_endpoint_across_restarts",
