@@ -18,5 +18,6 @@ since after a pause the main loop's own view is still the old one. That is no el
 **Cost.** Such a pause or outage repeats the chains' admission and verification tasks, now also under `chainfill run`.
 
 **Not covered.** An event loop that is blocked while the election's thread runs keeps its lease. In a cluster its chains move after 3 s.
+The timeouts that skip an endpoint [now use a clock that stops](bug-confirmation-by-one-endpoint.md#a-blocked-event-loop) after all.
 
 **Tests.** `test_leader_commits_nothing_after_a_long_lapse_of_its_lease` and `test_store_that_suddenly_becomes_slow_restarts_no_chain` in `tests/coordinator/test_terms.py`, and `tests/end_to_end/test_metadata_outage.py`.

@@ -8,7 +8,7 @@ For up to 3.3 s after the pause, `latest` then had the abandoned blocks, up to 1
 **Fix.** A pause of over 3 s [restarts the leader's chains](bug-lapsed-lease-counts-as-silence.md), and no earlier write passes. With a pause of 6 s the tester's script then got only refusals in the 10 s that it watches, as after a kill.
 After a pause of 2.6 s, the abandoned blocks were served until 3.6 s after the reorg, which is within the promise.
 
-**Still open.** Another tester paused the leader twice for 2.6 s, 0.2 s apart. Neither pause is a lapse, and the stopped endpoint confirmed the old tip between them. The abandoned blocks were served until 5.9 s after the reorg,
-in 4 of 5 reorgs, as at 850cc974. A barrier by the age of each endpoint's last poll would not depend on the length of one pause, and was not tried. `tests/coordinator/test_head_known_issues.py` has the expected failure.
+**What that left.** Another tester paused the leader twice for 2.6 s, 0.2 s apart. Neither pause is a lapse, and the abandoned blocks were served until 5.9 s after the reorg.
+[A confirmation is now dated by all endpoints](bug-confirmation-by-one-endpoint.md).
 
 **Tests.** `test_paused_leader_discards_what_it_has_concluded_about_its_endpoints` in `tests/end_to_end/test_metadata_outage.py`, and `test_pause_of_the_process_counts_as_a_lapse_also_within_a_long_lease` in `tests/coordinator/test_terms.py`.

@@ -98,6 +98,8 @@ class Endpoint:
     def __init__(self, route, latency=0.0):
         self.route, self.latency = route, latency
         self.splits_batches = False
+        self.delays_responses = False
+        """The latency of `latest` follows the read of the head, instead of preceding it."""
         self.is_down = self.is_hanging = False
         self.response_time, self.rate, self.permit_time = -math.inf, 1e6, 0.0
         self.find_orphan = lambda _: None
@@ -154,8 +156,10 @@ class FakeClient:
 
     async def get_header(self, _tag, index):
         start_time = asyncio.get_running_loop().time()
-        await self._endpoints[index].send_calls("latest")
-        header = self._endpoints[index].route("latest")[-1].header
+        endpoint = self._endpoints[index]
+        blocks = endpoint.route("latest") if endpoint.delays_responses else None
+        await endpoint.send_calls("latest")
+        header = (blocks or endpoint.route("latest"))[-1].header
         self._listener(index, header, start_time)
         return header
 
@@ -239,6 +243,11 @@ class Leader:
             await self.driver._pollers[index].poll_head()
 
         self._loop.create_task(poll_head())
+
+    def record_response(self, index, header, request_time):
+        """A request for `latest` that is no poll has returned `header`."""
+        self._loop.call_soon(self.driver._pollers[index].record_head, header, request_time)
+        self.run_for(0)
 
     def run_for(self, seconds):
         self._loop.run_for(seconds)

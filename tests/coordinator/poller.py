@@ -82,6 +82,8 @@ class Poller:
         sequence, schedule = self.state.sequence, self.leader.driver._pollers[endpoint_index].schedule
         if schedule.answer_time > 0:
             schedule.answer_time = self.loop.seconds  # `seconds` stands for polls with the same result.
+        for source in self.leader.follower.sources:
+            source.is_overdue = source.endpoint_index != endpoint_index  # Until a test polls it, it hangs.
         self.leader.start_poll(endpoint_index)
         self.leader.run_for(0.05)
         self.run_workers(blocks)

@@ -704,7 +704,7 @@ def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_back
     new = poller.fork(stopped, 4, 2)
     add_backends(poller, stopped, new)
     poller.loop.seconds += 1
-    poller.leader.driver._pollers[0].record_head(new[-1].header, poller.loop.seconds)
+    poller.leader.record_response(0, new[-1].header, poller.loop.seconds)
     for _ in range(20):
         assert poller.is_refused(0, stopped, seconds=5)
 
@@ -721,7 +721,7 @@ def test_late_response_from_before_a_reorg_does_not_contest_it_for_long(poller):
     old, request_time = poller.world.chain.blocks, poller.loop.seconds
     new = poller.fork(old, 1, 2)
     assert poller.poll(0, new)
-    poller.leader.driver._pollers[0].record_head(old[-1].header, request_time)
+    poller.leader.record_response(0, old[-1].header, request_time)
     assert poller.poll(0, new)
 
 

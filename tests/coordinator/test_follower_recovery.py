@@ -1,6 +1,7 @@
 """No header, link or mark keeps the follower from the head once its endpoint is right."""
 
 import itertools
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from chainfill.metastore.manifest import BlockId
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.headers import BlockHeader
+from chainfill.storage import ObjectStoreError
 from tests.coordinator.head_harness import has_block
 from tests.coordinator.poller import Poller, add_backends
 from tests.coordinator.test_head_simulation import Scenario, Simulation
@@ -163,3 +165,19 @@ def test_search_behind_a_gateway_limits_no_dispute_while_no_parent_hash_confirms
     for _ in range(4):
         poller.poll(0, new, seconds=1)
     assert poller.state.first_disputed_block <= len(old) - 30
+
+
+def test_workers_save_finalized_blocks_that_the_leader_cannot_store():
+    simulation = Simulation(Scenario([[0]], 1), seed=1, finality_depth=8)
+    simulation.run(5, has_faults=False)
+    world, leader, last_block = simulation.world, simulation.leader, simulation.world.state.tip.number
+    assert world.state.get_watermark(world.definition) == last_block
+
+    with mock.patch.object(leader, "build_operations", side_effect=ObjectStoreError("key", "no answer")):
+        simulation.run(30, has_faults=False)
+        assert "the object store failed" in leader.driver.get_stall_reason()
+        simulation.run(170, has_faults=False)
+
+    assert world.state.get_watermark(world.definition) > last_block
+    assert world.state.header_chain.last_rejected_block <= last_block
+    simulation.check_convergence()

@@ -3,7 +3,6 @@
 import pytest
 
 from tests.coordinator.head_harness import has_block
-from tests.coordinator.poller import Poller
 from tests.coordinator.test_head_simulation import Scenario, Simulation
 from tests.harness.known_issues import check_expected, mark_known_issue
 
@@ -45,14 +44,3 @@ def test_reorg_of_12_blocks_is_indexed_although_70_percent_of_requests_reach_a_s
         is_indexed = state.get_watermark(state.definition) >= len(simulation.stopped_blocks)
         late_seeds += [seed] * (not is_indexed)
     check_expected(not late_seeds, f"the new branch is not indexed after 30 s with the seeds {late_seeds}")
-
-
-@mark_known_issue("journal/bug-resumed-leader-confirms-abandoned-branch.md")
-def test_stopped_endpoint_confirms_nothing_after_a_short_pause_until_the_other_has_answered():
-    poller = Poller()
-    blocks = poller.world.chain.blocks
-    assert poller.poll(0, blocks)
-
-    is_confirmed = poller.poll(1, blocks, seconds=2.8)
-
-    check_expected(not is_confirmed, "one endpoint has confirmed the tip 2.8 s after the other's last poll")

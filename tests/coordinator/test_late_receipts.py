@@ -59,7 +59,6 @@ class EndpointPair:
 @pytest.fixture(params=[False, True], ids=["late_receipts", "late_headers"])
 def pair(request, monkeypatch):
     pair = EndpointPair(request.param)
-    monkeypatch.setattr(fallback, "time", SimpleNamespace(monotonic=pair.loop.time))
     monkeypatch.setattr(fallback, "contains_logs", str.__eq__)
     return pair
 

@@ -6,16 +6,11 @@ import time
 from bisect import bisect_left
 from collections import deque
 from pathlib import Path
-from unittest import mock
-
-import pytest
 
 from chainfill.coordinator.leadership.handover import PROBE_COUNT, HandoverPolicy
 from chainfill.coordinator.leadership.probes import PROBE_INTERVAL_SECONDS, PROBE_TIMEOUT_SECONDS, Prober
 from chainfill.model.config import parse_config
-from chainfill.rpc.errors import RpcError
 from chainfill.rpc.transport.http import RpcTransport, TransportError, classify_http_error
-from tests.coordinator.test_head_simulation import Scenario, Simulation
 from tests.harness.known_issues import check_expected, mark_known_issue
 
 RATE_LIMITED_CONFIG = """
@@ -63,18 +58,3 @@ def test_provider_that_delays_half_of_all_responses_causes_no_handover():
         now, peer_seconds = step * PROBE_INTERVAL_SECONDS, {name: probes[name] for name in "ab"}
         policy.update_policy({"test-1": 0.1}, probes["leader"], peer_seconds, 0.1, now)
         check_expected(not policy.handovers, f"the chain was handed over after {now:.0f} s")
-
-
-@pytest.mark.usefixtures("virtual_time")
-@mark_known_issue("The leader takes a failure of the object store for rejected logs, and keeps those blocks")
-def test_workers_save_finalized_blocks_that_the_leader_cannot_store():
-    simulation = Simulation(Scenario([[0]], 1), seed=1, finality_depth=8)
-    simulation.run(5, has_faults=False)
-    world, last_block = simulation.world, simulation.world.state.tip.number
-    assert world.state.get_watermark(world.definition) == last_block
-
-    simulation.leader.build_operations = mock.AsyncMock(side_effect=RpcError("the object store failed"))
-    simulation.run(200, has_faults=False)
-
-    watermark = world.state.get_watermark(world.definition)
-    check_expected(watermark > last_block, f"the watermark is still {watermark} after 200 blocks")

@@ -8,6 +8,7 @@ import pytest
 
 from chainfill.coordinator.head import recheck_queries
 from chainfill.coordinator.head.recheck_queries import RecheckQueries
+from chainfill.coordinator.head.recheck_schedule import MAX_WAIT_SECONDS
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import AppendBlocks, BlockId, ProposeDefinition, SetBase
@@ -40,7 +41,7 @@ def second_node():
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(seconds=0.0)
-    monkeypatch.setattr(recheck_queries, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(recheck_queries, "get_running_time", lambda: clock.seconds)
     return clock
 
 
@@ -64,9 +65,9 @@ def query_block(monkeypatch, second_node, state):
     queries = RecheckQueries(state, client, [HeadSource("first", 0), HeadSource("second", 1)])
     monkeypatch.setattr(recheck_queries, "query_range", query_range)
 
-    def query_block(number):
-        query = queries.query_due_blocks(DEFINITION, range(number, number + 1), math.inf, is_urgent=True)
-        responses = asyncio.run(query)
+    def query_block(number, deadline=math.inf, run_query=asyncio.run):
+        query = queries.query_due_blocks(DEFINITION, range(number, number + 1), deadline, is_urgent=True)
+        responses = run_query(query)
         return set(responses.logs), responses.missing_indexes
 
     return query_block
@@ -79,6 +80,22 @@ def test_endpoint_on_the_stored_branch_answers_the_second_read(query_block, seco
 
 def test_trailing_endpoint_is_awaited_after_a_reorg(query_block):
     assert query_block(FORK_BLOCK) == SECOND_AWAITED
+
+
+def test_second_read_awaits_an_endpoint_whose_query_spans_a_blocked_event_loop(
+    query_block, second_node, virtual_loop, monkeypatch
+):
+    async def query_range(client, *_):
+        await asyncio.sleep(0.1)
+        if client is second_node:
+            virtual_loop.seconds += 40
+            await asyncio.sleep(1)
+        return "logs"
+
+    second_node.fork_block = math.inf
+    monkeypatch.setattr(recheck_queries, "query_range", query_range)
+    deadline = virtual_loop.seconds + MAX_WAIT_SECONDS
+    assert query_block(FORK_BLOCK, deadline, virtual_loop.run_until_complete) == BOTH_ANSWERED
 
 
 @pytest.mark.parametrize(("added_count", "expected"), [(0, ({0}, set())), (1, SECOND_AWAITED)])

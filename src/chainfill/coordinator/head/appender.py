@@ -34,7 +34,7 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import RpcError
 from chainfill.runtime.tasks import discard_task
-from chainfill.storage import BlobStore
+from chainfill.storage import BlobStore, ObjectStoreError
 
 PENDING_WAIT_SECONDS = 0.5
 """A pending definition becomes active only at the watermark of the active one, which waits for its read."""
@@ -174,6 +174,11 @@ class BlockAppender:
                 operations = await self._indexer.build_operations(definition, gap, last_hash, logs)
             except RpcError as error:
                 await self._reject_reads(definition, UnverifiedLogsError(str(error)))
+            except ObjectStoreError as error:
+                # The logs are verified, so the next attempt reuses them, or the workers get their blocks.
+                if follower.is_handover_due():
+                    self._discard_reads(definition.version, 0)
+                raise RpcError(f"the object store failed: {error}") from error
         elif last_block <= state.blocks[-1].number:
             return False
         else:

@@ -160,6 +160,10 @@ class HeadDriver:
     def record_error(self, error: RpcError) -> None:
         self._error = f"cannot follow the head: {error}"
 
+    def record_recovery(self, source: HeadSource) -> None:
+        for poller in self._pollers:
+            poller.retry_after_outage(source)
+
     def has_rejected_branch(self) -> bool:
         """Whether an endpoint shows blocks that contradict the stored ones."""
         choice = self._follower.choice
@@ -270,7 +274,8 @@ class HeadDriver:
                 schedule.start_poll(now)
                 self._start_task(self._poll_head(poller))
                 poll_time = schedule.get_next_time(self._get_poll_interval(poller, now), may_overlap, rate)
-            self._update_time = min(self._update_time, poll_time, now + IDLE_POLL_SECONDS)
+            check_seconds = min(poller.update_silence(), IDLE_POLL_SECONDS)
+            self._update_time = min(self._update_time, poll_time, now + check_seconds)
 
     async def _poll_head(self, poller: EndpointPoller) -> None:
         try:
@@ -285,7 +290,7 @@ class HeadDriver:
             for poller, status in zip(
                 self._pollers, self._permits.describe_endpoints(self._name), strict=True
             ):
-                poller.set_rate(status.requests_per_second, now)
+                poller.set_rate(status.requests_per_second)
         follower.is_base_disputed = self.network_guard.is_base_disputed()
         is_following = definition is not None and follower.can_index(definition)
         is_following = is_following and (follower.is_base_disputed or not self._has_backlog())
@@ -491,6 +496,8 @@ class HeadDriver:
             interval = schedule.get_live_interval(
                 len(self._pollers), poller.has_announcements, choice.reason is not None
             )
+            if poller.source in choice.awaited_sources:
+                interval = min(interval, MAX_LIVE_POLL_SECONDS)
             return max(interval, self._pace.min_interval)
         if now < self._poll_request_time + IDLE_POLL_SECONDS:
             return MAX_LIVE_POLL_SECONDS

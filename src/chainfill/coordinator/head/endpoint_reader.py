@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.ingest.head.plain_queries import query_range
+from chainfill.ingest.head.running_time import get_running_time
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import MAX_DEPTH_BELOW_FINALITY
 from chainfill.metastore.manifest import BlockId, ObjectBlob, RecordKind
@@ -54,10 +55,10 @@ class EndpointReader:
         """A step of the follower moves to another endpoint if this one answers no call."""
         if len(self._chain_client.chain.endpoints) == 1:
             return await read
-        task, start_time = asyncio.create_task(read), time.monotonic()
+        task, start_time = asyncio.create_task(read), get_running_time()
         try:
             while not (await asyncio.wait([task], timeout=HANG_SECONDS / 4))[0]:
-                seconds = time.monotonic() - max(start_time, self._client.response_time)
+                seconds = min(get_running_time() - start_time, time.monotonic() - self._client.response_time)
                 others = (
                     item for item in self._sources if item.endpoint_index != self._source.endpoint_index
                 )

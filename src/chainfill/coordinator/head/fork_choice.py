@@ -68,6 +68,8 @@ class ForkChoice:
     lead: Candidate | None = None
     poll: Poll | None = None
     """The head that is reported, and the poll that dates the confirmation of its ancestors."""
+    awaited_sources: list[HeadSource] = field(default_factory=list)
+    """A newer poll than `poll` counts once these have answered again."""
     barrier_time: float = math.inf
     """From then on a reorg may have been shown, so later responses confirm and finalize nothing."""
     last_shared_block: int = MAX_BLOCK
@@ -553,7 +555,24 @@ class _Chooser:
         ]
         if heads:
             choice.lead = max(heads, key=lambda item: (item.branch.number, item.head.last_poll))
-            choice.poll = choice.lead.head.last_poll
+            choice.poll = self._select_poll(choice.lead.head, barrier_time)
+
+    def _select_poll(self, lead: ShownHead, barrier_time: float) -> Poll | None:
+        """Return the newest poll that precedes any reorg which another endpoint has had no chance to show.
+
+        The endpoint of `lead` may have stopped, so its confirmation is no newer than the others' last answer.
+        """
+        assert lead.last_poll is not None
+        max_time, polls = lead.last_poll.start_time, [lead.last_poll]
+        for source in self._sources:
+            is_absent = source.is_subscription or source.is_silent or source.is_overdue
+            if source.endpoint_index != lead.source.endpoint_index and not is_absent:
+                times = (head.answer_time for head in source.heads.values() if head.first_time < barrier_time)
+                if (end_time := max(times, default=-math.inf) + ARRIVAL_SECONDS) < lead.last_poll.start_time:
+                    max_time = min(max_time, end_time)
+                    self._choice.awaited_sources.append(source)
+            polls += source.polls
+        return max((poll for poll in polls if poll.start_time <= max_time), default=None)
 
     def _may_roll_back(self, target: Candidate) -> bool:
         state, now, (head, branch) = self._state, self._now, target

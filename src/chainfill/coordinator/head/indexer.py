@@ -17,6 +17,7 @@ from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import StoredBlockReader, build_request
 from chainfill.coordinator.scheduling.gaps import Gap
 from chainfill.ingest.head.reader import HeadLogs, HeadReader
+from chainfill.ingest.head.running_time import get_running_time
 from chainfill.metastore.chain_state import count_blob_bytes
 from chainfill.metastore.coverage import split_by_depth
 from chainfill.metastore.manifest import BlockId, ManifestEntry, RecordKind, SetAssurance
@@ -27,7 +28,6 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.rpc.client import BlockHeader, ChainClient
-from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.tasks import run_concurrently
@@ -118,27 +118,27 @@ class BlockIndexer:
     async def build_operations(
         self, definition: ChainDefinition, gap: Gap, last_block_hash: bytes, logs: BlockLogs
     ) -> list[Operation]:
-        """Save the records of `gap`. One call runs at a time, in block order. Raises `RpcError`."""
+        """Save the records of `gap`. One call runs at a time, in block order.
+
+        Raises `RpcError` for rejected logs, and `ObjectStoreError`.
+        """
         state = self._state
         context = FetchContext(definition.version, state.branch_epoch, gap.last_block)
-        try:
-            await self._load_children()
-            if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
-                raise StaleDecisionError
-            max_bytes = self._inline_budget.get_max_blob_bytes(state.inline_bytes, time.monotonic())
-            plans = plan_head_records(self._children, definition, gap, logs, last_block_hash, max_bytes)
-            location = self._blobs, state.objects.namespace, state.object_generation
-            records = await run_concurrently([plan.save(*location) for plan in plans])
-        except ObjectStoreError as error:
-            raise RpcError(f"the object store failed: {error}") from error
+        await self._load_children()
+        if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
+            raise StaleDecisionError
+        max_bytes = self._inline_budget.get_max_blob_bytes(state.inline_bytes, time.monotonic())
+        plans = plan_head_records(self._children, definition, gap, logs, last_block_hash, max_bytes)
+        location = self._blobs, state.objects.namespace, state.object_generation
+        records = await run_concurrently([plan.save(*location) for plan in plans])
         self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
         for number in (number for read in logs.reads for number in read.defective_blocks):
-            self.rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
+            self.rechecker.schedule.watch_blocks(range(number, number + 1), True, get_running_time())
         blocks, needs_sample = (
             range(gap.first_block, gap.last_block + 1),
             any(read.needs_sample for read in logs.reads),
         )
-        self.rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, time.monotonic())
+        self.rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, get_running_time())
         self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
         level = min(read.level for read in logs.reads)
         operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]

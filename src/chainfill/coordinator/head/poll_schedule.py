@@ -80,13 +80,15 @@ class PollSchedule:
     """Infinite while a check is running."""
     latency: float = 0.0
     has_failed: bool = False
+    is_requested: bool = False
+    """A poll is due at once, also beside a running one."""
     has_confirmed: bool = True
     """The last poll has shown the tip or a higher block."""
     block_timer: BlockTimer = field(default_factory=BlockTimer)
 
     def start_poll(self, now: float) -> None:
         self.idle_time = self.idle_time if self.pending_count else now
-        self.start_time, self.pending_count = now, self.pending_count + 1
+        self.start_time, self.pending_count, self.is_requested = now, self.pending_count + 1, False
 
     def get_live_interval(
         self, endpoint_count: int, is_relaxed: bool = False, is_contested: bool = False
@@ -115,6 +117,8 @@ class PollSchedule:
         return max(interval, idle_seconds / math.ceil(idle_seconds / max_interval))
 
     def get_next_time(self, interval: float, is_following: bool, calls_per_second: float) -> float:
+        if self.is_requested:
+            return -math.inf
         paced_interval = 1 / (MAX_RATE_SHARE * calls_per_second)
         if not self.pending_count:
             interval = max(interval, min(paced_interval, MAX_LIVE_POLL_SECONDS))

@@ -4,16 +4,22 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from typing import Any, Protocol
 
 from chainfill.coordinator.head.follower import HeadFollower
-from chainfill.coordinator.head.fork_choice import CONTEST_SECONDS, SETTLE_SECONDS, SILENCE_SECONDS
+from chainfill.coordinator.head.fork_choice import (
+    ARRIVAL_SECONDS,
+    CONTEST_SECONDS,
+    SETTLE_SECONDS,
+    SILENCE_SECONDS,
+)
 from chainfill.coordinator.head.linker import MAX_LINKED_BLOCKS
 from chainfill.coordinator.head.poll_schedule import PollSchedule
 from chainfill.coordinator.head.shown_heads import LONG_SAMPLE_FACTOR, MAX_SAMPLE_COUNT, HeadSource, Poll
 from chainfill.coordinator.head.subscription_monitor import SubscriptionMonitor
 from chainfill.coordinator.record_checks.network_guard import NetworkGuard
+from chainfill.ingest.head.running_time import TICK_SECONDS, get_running_time
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.rpc.client import BlockHeader, ChainClient
@@ -28,6 +34,8 @@ MIN_BURST_SECONDS = 0.1
 MAX_BURST_SECONDS = 5.0
 """Between the bursts of a conflict that lasts."""
 SAMPLE_RATE_SHARE = 0.7
+MAX_OVERDUE_SECONDS = 2.5
+"""The confirmations that wait for a hanging poll must resume before the last one expires."""
 SILENT_SECONDS = 5.0
 MAX_PENDING_ID_CHECKS = 8
 
@@ -36,6 +44,8 @@ class PollListener(Protocol):
     def request_update(self) -> None: ...
 
     def record_error(self, error: RpcError) -> None: ...
+
+    def record_recovery(self, source: HeadSource) -> None: ...
 
     async def start_poll(self) -> Poll: ...
 
@@ -61,6 +71,10 @@ class EndpointPoller:
         self._subscription: HeadSource | None = None
         self._monitor = SubscriptionMonitor()
         self._last_poll: Poll | None = None
+        self._request_times: list[float] = []
+        self._answer_time = -math.inf
+        self._poll_seconds = 0.0
+        """In running time: the start of each unanswered poll, and the end and duration of the last one."""
         self._id_check_times: list[float] = []
         """The start of each running check."""
         self._id_retry_time = self._burst_start_time = self._burst_end_time = -math.inf
@@ -84,7 +98,10 @@ class EndpointPoller:
         if head.number - known_block > MAX_LINKED_BLOCKS and self._follower.is_following:
             self._follower.finality.request_check()
         shown = self._follower.record_head(self.source, head, request_time, now)
-        self.source.is_silent = False
+        if self.source.is_silent or self.source.is_overdue:
+            self._listener.record_recovery(self.source)
+        self.source.is_silent = self.source.is_overdue = False
+        self.source.shown_running_time = get_running_time()
         self._monitor.record_poll(head.number, request_time, now)
         # The polls take over once they show a new head that a silent subscription has not announced.
         last = subscription.last_head if subscription and head.hash not in subscription.heads else None
@@ -132,9 +149,11 @@ class EndpointPoller:
         source.is_sampling = needs_samples
         try:
             if not self.is_identified:
-                await self._check_chain_id()
-            poll = await self._listener.start_poll()
-            head = await self._request_head(poll)
+                with self._track_request():
+                    await self._check_chain_id()
+            source.polls.append(poll := await self._listener.start_poll())
+            with self._track_request():
+                head = await self._request_head(poll)
             if needs_samples:
                 await self._request_heads(poll, self._guard.get_sample_count(self._index))
         except RpcError as error:
@@ -152,12 +171,44 @@ class EndpointPoller:
         source.is_awaited = False
         self._listener.request_update()
 
+    @contextlib.contextmanager
+    def _track_request(self) -> Iterator[None]:
+        self._request_times.append(start_time := get_running_time())
+        try:
+            yield
+            self._poll_seconds, self._answer_time = (now := get_running_time()) - start_time, now
+        finally:
+            self._request_times.remove(start_time)
+
+    def retry_after_outage(self, other: HeadSource) -> None:
+        """Await this endpoint again if it was still answering when the outage of `other` began.
+
+        The leader may have been cut off or without permits, so the first answer must not decide alone.
+        """
+        source = self.source
+        is_shared = source.shown_running_time > other.shown_running_time - SILENCE_SECONDS > -math.inf
+        if is_shared and source is not other and (source.is_silent or source.is_overdue):
+            source.is_silent = source.is_overdue = False
+            self._answer_time, self.schedule.is_requested = get_running_time(), True
+
+    def update_silence(self) -> float:
+        """Mark the endpoint if its polls hang. Return the seconds until that has to be checked again."""
+        overdue_seconds = min(ARRIVAL_SECONDS + self._poll_seconds, MAX_OVERDUE_SECONDS)
+        if not self._request_times:
+            return overdue_seconds if self.schedule.pending_count else math.inf
+        source, seconds = self.source, get_running_time() - max(self._request_times[0], self._answer_time)
+        marks = source.is_overdue or seconds >= overdue_seconds, source.is_silent or seconds >= SILENT_SECONDS
+        self._follower.has_changed |= marks != (source.is_overdue, source.is_silent)
+        source.is_overdue, source.is_silent = marks
+        return math.inf if source.is_overdue else max(overdue_seconds - seconds, TICK_SECONDS)
+
     async def _request_head(self, poll: Poll) -> BlockHeader:
+        start_time = get_running_time()
         if (header := await self._client.get_header("latest", self._index)) is None:
             raise RpcError(f"{self.source.label}: it has no latest block")
         await self._listener.check_head(self._index, header)
         if head := self.source.heads.get(header.hash):
-            head.record_poll(poll)
+            head.record_poll(poll, get_running_time() - start_time)
             self._last_poll = max(poll, self._last_poll or poll)
             self._listener.request_update()
         return header
@@ -197,11 +248,9 @@ class EndpointPoller:
         paced_time = self._burst_start_time + count / (SAMPLE_RATE_SHARE * self.source.rate)
         self._burst_end_time = max(time.monotonic(), paced_time)
 
-    def set_rate(self, rate: float, now: float) -> None:
-        source, schedule = self.source, self.schedule
+    def set_rate(self, rate: float) -> None:
+        source = self.source
         source.rate, source.sample_count = rate, min(MAX_SAMPLE_COUNT, max(MIN_SAMPLE_COUNT, math.ceil(rate)))
-        if schedule.pending_count and now - max(schedule.answer_time, schedule.idle_time) > SILENT_SECONDS:
-            source.is_silent = True
 
     async def check_finality(self) -> None:
         start_time, epoch, header = time.monotonic(), self._state.branch_epoch, None

@@ -7,12 +7,13 @@ whichever branch it shows: one that trails shows the old branch after each reorg
 - it has finalized a block of another branch, which no delay explains, or
 - it is *overdue*: its head has stopped, it has left a block unanswered for `MAX_WAIT_SECONDS`, or it is that
   far behind the blocks that have passed. That ends when it answers the delayed query of a block.
+
+All times are those of `get_running_time`.
 """
 
 import asyncio
 import contextlib
 import math
-import time
 from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
@@ -22,6 +23,7 @@ from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
 from chainfill.ingest.head.fallback import SILENCE_SECONDS
 from chainfill.ingest.head.plain_queries import query_range
+from chainfill.ingest.head.running_time import get_running_time
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -131,7 +133,7 @@ class RecheckQueries:
     def _has_stopped(self, index: int, reach: _Reach, blocks: range) -> bool:
         if reach.last_block in blocks:
             return False
-        now, tip_block = time.monotonic(), self._state.blocks[-1].number
+        now, tip_block = get_running_time(), self._state.blocks[-1].number
         # After a rollback, an endpoint may lack the same block number again without having stopped.
         position = self._state.branch_epoch, reach.fork_hash or reach.last_block
         if index not in self._waits or self._waits[index][0] != position:
@@ -141,13 +143,13 @@ class RecheckQueries:
 
     def _is_awaited(self, index: int) -> bool:
         source = self._sources[index]
-        shown_time = source.last_head.last_time if source.last_head else -math.inf
-        is_down = source.is_silent and time.monotonic() - shown_time > SILENCE_SECONDS
+        shown_time = source.shown_running_time if source.last_head else -math.inf
+        is_down = source.is_silent and get_running_time() - shown_time > SILENCE_SECONDS
         return not (is_down or source.has_finalized_fork or index in self.overdue_indexes)
 
     def _find_missing_endpoints(self, answered_indexes: Iterable[int], deadline: float) -> set[int]:
         missing_indexes = set(filter(self._is_awaited, self._indexes)).difference(answered_indexes)
-        if time.monotonic() >= deadline:
+        if get_running_time() >= deadline:
             self.overdue_indexes |= missing_indexes
         return missing_indexes - self.overdue_indexes
 
@@ -167,7 +169,7 @@ class RecheckQueries:
 
         results: dict[int, Result] = {}
         tasks = {index: asyncio.create_task(call_endpoint(index)) for index in indexes}
-        start_time = time.monotonic()
+        start_time = get_running_time()
         deadline = max(deadline, start_time + MIN_CALL_SECONDS)
         try:
             while running := {index: task for index, task in tasks.items() if not task.done()}:
@@ -177,7 +179,7 @@ class RecheckQueries:
                     end_time = deadline
                 else:
                     end_time = start_time + (0 if is_urgent else BACKGROUND_CALL_SECONDS)
-                if time.monotonic() >= end_time:
+                if get_running_time() >= end_time:
                     break
                 done, _ = await asyncio.wait(
                     running.values(), timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED

@@ -12,7 +12,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -30,6 +29,7 @@ from chainfill.coordinator.head.recheck_settlement import fetch_settled_logs
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.ingest.blocks.system_logs import check_system_logs
 from chainfill.ingest.head.reader import HeadLogs
+from chainfill.ingest.head.running_time import get_running_time
 from chainfill.metastore.assurance import LEVEL_MARKS, WRONG_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
@@ -126,7 +126,7 @@ class HeadRechecker:
         self._block_counts, self._renumbered_counts = Counter[int](), Counter[int]()
         """By endpoint index."""
         self._epoch = state.branch_epoch
-        self._first_urgent_block, self._progress_time = MAX_BLOCK, time.monotonic()
+        self._first_urgent_block, self._progress_time = MAX_BLOCK, get_running_time()
         self._cause: str | None = None
         self._cause_time = -math.inf
         """Why, and when, a block has last failed to pass after `STALL_SECONDS`."""
@@ -141,7 +141,7 @@ class HeadRechecker:
                     await asyncio.sleep(TICK_SECONDS)
 
     def record_saved_blocks(self) -> None:
-        state, now = self._state, time.monotonic()
+        state, now = self._state, get_running_time()
         if (ancestor := state.get_ancestor(self._epoch)) is not None:
             self.schedule.record_saved_block(ancestor, now)
         self._epoch = state.branch_epoch
@@ -175,7 +175,7 @@ class HeadRechecker:
 
     def get_stall_reason(self) -> str | None:
         """A wait of `STALL_SECONDS` refuses `latest`, also if the watermark follows a trailing endpoint."""
-        state, number, now = self._state, self._first_urgent_block, time.monotonic()
+        state, number, now = self._state, self._first_urgent_block, get_running_time()
         if self._cause is None or state.definition is None or now - self._cause_time > CAUSE_SECONDS:
             return None
         is_blocking = state.get_watermark(state.definition) == number - 1
@@ -201,14 +201,14 @@ class HeadRechecker:
                 await self._recheck_due_blocks(item, self._find_urgent_blocks(item), _Occasion.URGENT)
                 for item in self._state.definitions
             ]
-            cause, now = next(filter(None, causes), None), time.monotonic()
+            cause, now = next(filter(None, causes), None), get_running_time()
             self.record_saved_blocks()
             if self._first_urgent_block == MAX_BLOCK:
                 self._cause = None
             elif cause and self._first_urgent_block <= self.schedule.find_saved_block(now - STALL_SECONDS):
                 self._cause, self._cause_time = cause, now
             if cause or self._first_urgent_block == first_block:
-                waited_seconds = time.monotonic() - self._progress_time
+                waited_seconds = get_running_time() - self._progress_time
                 await asyncio.sleep(min(max(TICK_SECONDS, waited_seconds / 8), MAX_RETRY_SECONDS))
 
     async def _recheck_older_blocks(self) -> None:
@@ -220,21 +220,21 @@ class HeadRechecker:
                 for first, last in self._find_urgent_blocks(definition):
                     due.remove(first, last)
                 await self._recheck_due_blocks(definition, due, _Occasion.DELAYED)
-            for item in self.schedule.list_watched_blocks(time.monotonic()):
+            for item in self.schedule.list_watched_blocks(get_running_time()):
                 is_complete = True
                 for definition, blocks in product(state.definitions, self._split_window(item.blocks)):
                     recheck = await self._recheck_blocks(
                         definition, blocks, item.needs_receipts, _Occasion.WATCHED
                     )
                     is_complete &= not (recheck.has_defect or recheck.passed.list_gaps(blocks[0], blocks[-1]))
-                self.schedule.finish_watch(item, is_complete, time.monotonic())
+                self.schedule.finish_watch(item, is_complete, get_running_time())
 
     async def _recheck_due_blocks(
         self, definition: ChainDefinition, due: BlockSet, occasion: _Occasion
     ) -> str | None:
         """Return why the first block that has not passed has not."""
         needs_proof, cause = definition.required_level is AssuranceLevel.PROVEN, None
-        for window in self.schedule.list_windows(due, occasion is _Occasion.URGENT, time.monotonic()):
+        for window in self.schedule.list_windows(due, occasion is _Occasion.URGENT, get_running_time()):
             for blocks in self._split_window(window):
                 recheck = await self._recheck_blocks(definition, blocks, needs_proof, occasion)
                 cause = cause or recheck.cause
@@ -291,7 +291,7 @@ class HeadRechecker:
                 numbers = recheck.lacking_blocks.intersection(run) - recheck.wrong_blocks - set(lacking)
                 await self._settle_blocks(recheck, sorted(numbers), fetched.logs)
             if not is_decided and recheck.has_failed_queries:
-                deadline = self.schedule.get_deadline(run[0], time.monotonic())
+                deadline = self.schedule.get_deadline(run[0], get_running_time())
                 is_urgent = recheck.occasion is _Occasion.URGENT
                 if indexes := self._queries.record_answers(fetched.endpoint_indexes, deadline, is_urgent):
                     self._record_missing_endpoints(recheck, indexes)
@@ -312,7 +312,7 @@ class HeadRechecker:
             results = await asyncio.gather(*reads, return_exceptions=True)
         for number, result in zip(numbers, results, strict=True):
             if isinstance(result, BaseException):
-                now = time.monotonic()
+                now = get_running_time()
                 if not isinstance(result, RpcError) or now < self.schedule.get_deadline(number, now):
                     raise result
                 continue
@@ -326,7 +326,7 @@ class HeadRechecker:
         if recheck.occasion is _Occasion.WATCHED:
             query = self._queries.query_passed_blocks(definition, blocks)
         else:
-            deadline = self.schedule.get_deadline(blocks[0], time.monotonic())
+            deadline = self.schedule.get_deadline(blocks[0], get_running_time())
             query = self._queries.query_due_blocks(
                 definition, blocks, deadline, recheck.occasion is _Occasion.URGENT
             )

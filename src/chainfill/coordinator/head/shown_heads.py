@@ -10,6 +10,7 @@ from chainfill.rpc.headers import BlockHeader
 
 MAX_HEAD_COUNT = 128
 MAX_SAMPLE_COUNT = 32
+MAX_POLL_COUNT = 16
 LONG_SAMPLE_FACTOR = 4
 EVIDENCE_SECONDS = 60.0
 """How long a sign of several backends, or of another chain id, is remembered."""
@@ -43,6 +44,8 @@ class ShownHead:
     first_time: float
     last_time: float
     last_poll: Poll | None = None
+    answer_time: float = -math.inf
+    """When `last_poll` was answered, less any pause of the leader since its request."""
     is_assumed: bool = False
     """It is the stored tip, which every endpoint is taken to have when a term starts."""
     is_gone: bool = False
@@ -55,8 +58,9 @@ class ShownHead:
     finalized_block: int = -1
     """That of `source` when it last showed this head. A later tag may be of a branch that has replaced it."""
 
-    def record_poll(self, poll: Poll) -> None:
+    def record_poll(self, poll: Poll, running_seconds: float = 0.0) -> None:
         self.last_poll = max(self.last_poll or poll, poll)
+        self.answer_time = max(self.answer_time, poll.start_time + running_seconds)
 
 
 @dataclass(eq=False)
@@ -82,6 +86,11 @@ class HeadSource:
     """Its first poll of this term has neither failed nor ended."""
     is_silent: bool = False
     """Its last poll has failed, or hangs. That poll may be of an earlier term."""
+    is_overdue: bool = False
+    """A poll takes much longer than the last one, so the other endpoints confirm blocks without it."""
+    shown_running_time: float = -math.inf
+    """Of `last_head`, by `get_running_time`."""
+    polls: deque[Poll] = field(default_factory=lambda: deque(maxlen=MAX_POLL_COUNT))
     is_sampling: bool = False
     """After a time without responses, several requests look for the backends behind the URL."""
     ready_time: float = -math.inf

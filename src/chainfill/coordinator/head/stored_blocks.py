@@ -1,11 +1,12 @@
 """Reads stored blocks again by their hashes, for rechecks and for repairs of unfinalized records."""
 
-import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import partial
 
 from chainfill.ingest.head.reader import HeadLogs, HeadReader, HeadRequest
+from chainfill.ingest.head.running_time import limit_running_time
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.client import ChainClient
@@ -60,7 +61,7 @@ class StoredBlockReader:
         served_indexes = []
         for endpoint_index in range(len(self._client.chain.endpoints)):
             try:
-                async with asyncio.timeout(None if best is None else OTHER_ENDPOINT_TIMEOUT):
+                async with limit_running_time(OTHER_ENDPOINT_TIMEOUT if best else math.inf):
                     read = await self._read_endpoint(
                         definition, range(first_block, last_block + 1), endpoint_index
                     )

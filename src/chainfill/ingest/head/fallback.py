@@ -14,13 +14,13 @@ See journal/proving-new-blocks.md.
 import asyncio
 import contextlib
 import math
-import time
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from chainfill.ingest.head.reads import HeadLogs, HeadRequest
 from chainfill.ingest.head.receipt_pace import PROOF_WAIT_SECONDS
+from chainfill.ingest.head.running_time import get_running_time, limit_running_time
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RejectedLogsError, RpcError
 from chainfill.rpc.log_comparison import contains_logs
@@ -151,7 +151,7 @@ class HeadFallback:
         """Return it if it has receipts. Otherwise it is left in `race.unverified`."""
         deadline = None
         while not race.unverified:
-            timeout = None if deadline is None else deadline - time.monotonic()
+            timeout = None if deadline is None else deadline - get_running_time()
             if not (race.reads and await _wait_for_any(race.reads.values(), timeout)):
                 assert race.rejection is not None
                 raise race.rejection
@@ -159,7 +159,9 @@ class HeadFallback:
                 return result
             race.is_urgent.set()
             latency = max(client.latency for client in self._clients)
-            deadline = deadline or time.monotonic() + CATCH_UP_DELAY_SECONDS + ROUND_TRIPS_PER_READ * latency
+            deadline = (
+                deadline or get_running_time() + CATCH_UP_DELAY_SECONDS + ROUND_TRIPS_PER_READ * latency
+            )
         return None
 
     async def _wait_for_receipts(self, race: _Race) -> HeadLogs:
@@ -187,13 +189,13 @@ class HeadFallback:
 
     def _is_pending(self, race: _Race, index: int) -> bool:
         """Tell whether the block still needs the logs or the receipts of the endpoint."""
-        now = time.monotonic()
+        now = get_running_time()
         may_wait = now < race.wait_start_time + self._histories[index].get_receipts_timeout(now)
         return index in race.reads and (index not in race.unverified or race.has_conflict or may_wait)
 
     def _choose_unverified_result(self, race: _Race) -> HeadLogs:
         """Raises `RejectedLogsError` if the results differ, and receipts or no rule would decide."""
-        late_indexes, now = race.reads.keys() & race.unverified.keys(), time.monotonic()
+        late_indexes, now = race.reads.keys() & race.unverified.keys(), get_running_time()
         results = list(race.unverified.values())
         largest = max(results, key=lambda result: len(result.logs))
         if race.has_conflict and (
@@ -230,7 +232,7 @@ class HeadFallback:
         return None
 
     def _record_result(self, race: _Race, index: int, result: HeadLogs) -> None:
-        history, now = self._histories[index], time.monotonic()
+        history, now = self._histories[index], get_running_time()
         history.record_logs()
         if result.lacks_receipts:
             race.unverified[index] = result
@@ -262,10 +264,9 @@ class HeadFallback:
         client, history, last = self._clients[index], self._histories[index], race.request.headers[-1]
         is_still_absent = client.limits.lowest_head <= history.absent_block < math.inf
         timeout = TRIAL_SECONDS if is_still_absent else SILENCE_SECONDS
-        start_time, loop = time.monotonic(), asyncio.get_running_loop()
-        has_block, silence = False, asyncio.timeout(timeout)
+        start_time, has_block = get_running_time(), False
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(PROOF_WAIT_SECONDS), silence:
+            async with limit_running_time(PROOF_WAIT_SECONDS), limit_running_time(timeout) as restart_timeout:
                 while True:
                     await asyncio.sleep(PROBE_SECONDS)
                     with contextlib.suppress(RpcError):
@@ -273,15 +274,15 @@ class HeadFallback:
                         has_block = block_hash == last.hash
                         # One that has not passed the block of its last failure has probably stopped.
                         if has_block or (block_hash is None and not is_still_absent):
-                            silence.reschedule(loop.time() + timeout)
+                            restart_timeout()
         if index not in race.unverified:
-            now = time.monotonic()
-            history.logs.record_failure(now, 0 if silence.expired() else now - start_time)
-            history.absent_block = math.inf if has_block and not silence.expired() else last.number
+            is_silent = (now := get_running_time()) < start_time + PROOF_WAIT_SECONDS
+            history.logs.record_failure(now, 0 if is_silent else now - start_time)
+            history.absent_block = math.inf if has_block and not is_silent else last.number
 
     def _list_awaited(self, race: _Race) -> set[int]:
         """Return the indexes of the endpoints that may supply logs."""
-        first_block, now = race.request.headers[0].number, time.monotonic()
+        first_block, now = race.request.headers[0].number, get_running_time()
         return {
             index
             for index, history in enumerate(self._histories)
