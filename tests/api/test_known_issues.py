@@ -1,6 +1,5 @@
 """Expected failures of docs/known-issues.md in the API server."""
 
-import asyncio
 import contextlib
 from types import SimpleNamespace
 
@@ -12,7 +11,6 @@ from chainfill.metastore.manifest import DerivedPage, ObjectBlob
 from chainfill.query.derived_tables import call_table
 from chainfill.query.errors import UnavailableError
 from chainfill.query.sql.sandbox.connection import SandboxConnection
-from chainfill.runtime.fairness import cpu_scheduler
 from chainfill.runtime.fairness.accounts import get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
 from tests.api.log_clients import CallError, FilterClient
@@ -51,24 +49,6 @@ def test_partition_of_a_calls_table_stays_within_the_memory_of_a_process():
     assert [page for partition in partitions for page in partition] == pages
     byte_count = max(sum(page.blob.size for page in partition) for partition in partitions)
     check_expected(byte_count <= MAX_PROCESS_BYTES // 4, f"a partition has {byte_count >> 20} MiB")
-
-
-@pytest.mark.slow
-@mark_known_issue("A stream needs a time slice for its rollback, behind the lookups of lighter clients")
-async def test_stream_learns_of_a_reorg_while_other_clients_get_all_time_slices(server, leader, monkeypatch):
-    subscriber = await server.subscribe(from_block=100)
-    await subscriber.read_until("heartbeat", to_block=110)
-    # As after the broadcast has charged the stream for a few milliseconds.
-    for name in "TIME_SLICE_SECONDS", "SHORT_REQUEST_SECONDS":
-        monkeypatch.setattr(cpu_scheduler, name, 0)
-    monkeypatch.setattr(cpu_scheduler.CpuScheduler, "_request_slice", lambda *_, **__: asyncio.Future())
-
-    await leader.reorganize(107, length=3)
-
-    try:
-        await asyncio.wait_for(subscriber.read_until("rollback", ancestor_block=107), 5)
-    except TimeoutError:
-        raise KnownIssueError("the stream has no rollback 5 s after the reorg") from None
 
 
 @mark_known_issue("A filter without fromBlock keeps no finalized logs from before its start")

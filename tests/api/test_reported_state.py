@@ -13,6 +13,7 @@ from chainfill.metastore.manifest import (
     DiscardSources,
     LinkEntry,
     MarkWrongBlocks,
+    SetFinalized,
     SetSuspectRanges,
     SuspectRange,
 )
@@ -180,6 +181,18 @@ async def test_process_that_is_cut_off_refuses_a_watermark_below_the_status(
     for to_block in 100, "finalized":
         assert await lagging_server.list_items("events", to_block=to_block) == leader.list_events(0, 100)
     assert (await server.get("events", to_block="watermark", timeout=60))["to_block"] == 111
+
+
+async def test_process_that_is_cut_off_refuses_a_finalized_block_below_the_status(
+    deployment, server, leader, monkeypatch
+):
+    lagging_server = await start_lagging_server(deployment, monkeypatch)
+    await leader.commit(SetFinalized(105))
+    await server.wait_for_status(finalized_block=105)
+
+    error = await lagging_server.get_error("events", 503, to_block="finalized", timeout=0)
+    assert "behind the finalized block" in error["message"]
+    assert await lagging_server.list_items("events", to_block=100) == leader.list_events(0, 100)
 
 
 async def test_process_that_is_cut_off_refuses_a_config_before_the_status(

@@ -27,7 +27,7 @@ from chainfill.query.filters import EventFilter
 from chainfill.query.positions import ScanRange
 from chainfill.query.snapshots import ChainReader
 from chainfill.query.transactions.scans import find_joinable_block, needs_transactions
-from chainfill.runtime.fairness.accounts import charge_cpu
+from chainfill.runtime.fairness.accounts import charge_cpu, start_next_message
 from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS
 
 MAX_PROMPT_MEMBERS = 256
@@ -132,6 +132,7 @@ class _Group:
         member.uncharged_seconds += self._charge_time - previous_time
         if member.uncharged_seconds >= TIME_SLICE_SECONDS:
             member.context.run(charge_cpu, member.uncharged_seconds)
+            member.context.run(start_next_message)
             member.uncharged_seconds = 0.0
         return self._charge_time - self._slice_start >= TIME_SLICE_SECONDS
 

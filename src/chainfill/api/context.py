@@ -16,6 +16,7 @@ from chainfill.api.jsonrpc_state.deployments import ShownDeployments
 from chainfill.api.jsonrpc_state.filter_store import FilterStore
 from chainfill.api.jsonrpc_state.sent_logs import MemoryBudget
 from chainfill.api.live_feed import LiveFeed
+from chainfill.api.notifier import Notifier
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.reported_sequences import ReportedSequences
@@ -74,6 +75,7 @@ class Chain:
         self.deployments = ShownDeployments(self.reader.replica)
         self.feed = LiveFeed(self.reader, scanner)
         self.broadcaster = Broadcaster(self.reader, self.feed)
+        self.notifier = Notifier(self.reader, self.feed)
         self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY)
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")
         self._blobs = blobs
@@ -84,7 +86,7 @@ class Chain:
         self._child_load: asyncio.Task[int | None] | None = None
 
     async def run(self) -> None:
-        """An exception restarts only the component that raised it. Answers depend only on the first two."""
+        """An exception restarts only the component that raised it. Answers depend only on the first three."""
         accelerators: dict[str, Callable[[], Awaitable[None]]] = {
             "head index": self._index_head,
             "event count": self._precount_events,
@@ -93,6 +95,7 @@ class Chain:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.boundary.run_with_restarts(self.reader.run))
             tasks.create_task(self.boundary.run_with_restarts(self.feed.run))
+            tasks.create_task(self.boundary.run_with_restarts(self.notifier.run))
             for name, run in accelerators.items():
                 tasks.create_task(FaultBoundary(f"The {name} of chain {self.name}").run_with_restarts(run))
 

@@ -16,13 +16,14 @@ from chainfill.api.file_checksums import CHECKSUM_BYTES, append_checksum, strip_
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.errors import UnavailableError
+from chainfill.query.snapshots import BlockTag
 from chainfill.runtime.boot_clock import read_boot_clock
 
 SLOT_COUNT = 64
 CATCH_UP_TIMEOUT_SECONDS = 1.0
 POLL_SECONDS = 0.05
 
-_CONTENT = struct.Struct("<Qqq16s")
+_CONTENT = struct.Struct("<Qqqq16s")
 """The id of the last entry's writer, which differs between logs, and then the fields of `_Report`."""
 _SLOT_SIZE = _CONTENT.size + CHECKSUM_BYTES
 _EMPTY_SLOT = bytes(_SLOT_SIZE)
@@ -31,6 +32,7 @@ _EMPTY_SLOT = bytes(_SLOT_SIZE)
 class _Report(NamedTuple):
     sequence: int
     watermark: int
+    finalized_block: int
     config_version: bytes | None
     """None in a damaged slot."""
     observation_time: float
@@ -39,9 +41,9 @@ class _Report(NamedTuple):
 
 def _decode_slot(slot: bytes) -> _Report:
     if (content := strip_checksum(slot)) is None:
-        return _Report(MAX_BLOCK, MAX_BLOCK, None, read_boot_clock())
-    _, sequence, watermark, config_version = _CONTENT.unpack(content)
-    return _Report(sequence, watermark, config_version.rstrip(b"\0"), read_boot_clock())
+        return _Report(MAX_BLOCK, MAX_BLOCK, -1, None, read_boot_clock())
+    _, sequence, watermark, finalized_block, config_version = _CONTENT.unpack(content)
+    return _Report(sequence, watermark, finalized_block, config_version.rstrip(b"\0"), read_boot_clock())
 
 
 class ReportedSequences:
@@ -61,8 +63,7 @@ class ReportedSequences:
 
     def record_state(self) -> None:
         """A disk error weakens the other processes' checks, but does not fail the response."""
-        watermark, config_version = self._get_active_state()
-        content = _CONTENT.pack(*self._replica.state.last_entry, watermark, config_version)
+        content = _CONTENT.pack(*self._replica.state.last_entry, *self._get_active_state())
         with contextlib.suppress(OSError):
             try:
                 descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -95,24 +96,34 @@ class ReportedSequences:
                 return
             await self._replica.wait_for_change(POLL_SECONDS)
 
-    def check_state(self, needs_watermark: bool) -> None:
-        """Raise `UnavailableError` if a status had a later config, or with `needs_watermark` a higher one."""
+    def check_state(self, to_block: int | BlockTag) -> None:
+        """Raise `UnavailableError` if a status had a later config, or a higher block for a tag."""
         for report in filter(self._is_unreached, self._overdue_reports):
-            watermark, config_version = self._get_active_state()
-            has_other_config = report.config_version not in (None, config_version)
-            if has_other_config or (needs_watermark and watermark < report.watermark):
-                raise UnavailableError(
-                    "This API process cannot read the metadata store, and is behind the "
-                    f"{'config' if has_other_config else 'watermark'} that its node has reported."
-                )
+            watermark, finalized_block, config_version = self._get_active_state()
+            if report.config_version not in (None, config_version):
+                subject = "config"
+            elif to_block in ("latest", "watermark") and watermark < report.watermark:
+                subject = "watermark"
+            elif to_block == "finalized" and finalized_block < report.finalized_block:
+                subject = "finalized block"
+            else:
+                continue
+            raise UnavailableError(
+                "This API process cannot read the metadata store, and is behind the "
+                f"{subject} that its node has reported."
+            )
 
-    def _get_active_state(self) -> tuple[int, bytes]:
-        """Return the watermark or -1, and the config version."""
+    def _get_active_state(self) -> tuple[int, int, bytes]:
+        """Return the watermark and its finalized part, or -1 for each, and the config version."""
         state = self._replica.state
         if (definition := state.query_definition) is None:
-            return -1, b""
-        watermark = state.get_watermark(definition)
-        return -1 if watermark is None else watermark, definition.version.encode()
+            return -1, -1, b""
+        snapshot = state.get_snapshot(definition)
+        return (
+            -1 if snapshot.watermark is None else snapshot.watermark,
+            -1 if snapshot.finalized_block is None else snapshot.finalized_block,
+            definition.version.encode(),
+        )
 
     def _is_unreached(self, report: _Report) -> bool:
         if report.sequence <= self._replica.state.sequence:

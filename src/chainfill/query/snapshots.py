@@ -172,9 +172,9 @@ class ChainReader:
         replica: ChainReplica,
         configured_definition: ChainDefinition,
         scanner: Scanner,
-        check_reported_state: Callable[[bool], None] = lambda _: None,
+        check_reported_state: Callable[[int | BlockTag], None] = lambda _: None,
     ) -> None:
-        """`check_reported_state` may refuse a read. Its argument tells if the read ends at the watermark."""
+        """`check_reported_state` may refuse a read. Its argument is the end of the read."""
         self._check_reported_state = check_reported_state
         self.replica = replica
         self.configured_definition = configured_definition
@@ -335,7 +335,7 @@ class ChainReader:
                 to_block = cursor.last_block
             elif (watermark or 0) < cursor.covered_block:
                 to_block = cursor.covered_block  # The tag would end the range below the earlier pages.
-        self._check_reported_state(to_block in ("latest", "watermark"))
+        self._check_reported_state(to_block)
         if to_block == "latest":
             return self._resolve_latest(snapshot)
         if isinstance(to_block, str):
@@ -417,6 +417,14 @@ class ChainReader:
             self.check_epoch(cursor.branch_epoch)
             definition = choose_cursor_definition(state, cursor, selection, definition, to_block)
         return state.get_snapshot(definition)
+
+    def find_loaded_snapshot(self, selection: Selection[FilterT], cursor: Cursor) -> Snapshot | None:
+        """`select_snapshot` for a caller that cannot wait. None if `load_config_changes` has to run first."""
+        with contextlib.suppress(QueryError, InvalidFilterError):
+            if not is_from_other_log(self.replica.state, cursor, selection):
+                snapshot = self.select_snapshot(selection, cursor)
+                return snapshot if snapshot.definition.version == cursor.config_version else None
+        return None
 
     async def _synchronize(self) -> None:
         """A cursor or an anchor may come from a server that is further ahead in the log."""

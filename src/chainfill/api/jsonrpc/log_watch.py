@@ -32,7 +32,7 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
-from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
+from chainfill.query.errors import InvalidRequestError, QueryError, ReorgError, UnavailableError
 from chainfill.query.positions import ScanRange, count_rows_through, get_block_end, get_position
 from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, ChainReader, PinnedRange, RangeRequest
@@ -291,7 +291,7 @@ class LogWatch:
             return last_block if block_number is None else min(block_number, last_block)
         return block_number
 
-    async def _follow_changes(self, snapshot: Snapshot, hold_bytes: Callable[[int], None]) -> list[bytes]:
+    async def _follow_changes(self, snapshot: Snapshot) -> list[bytes]:
         """Return the removed logs."""
         follower, state = self._follower, self._state
         ancestor_block = None
@@ -316,11 +316,6 @@ class LogWatch:
             follower.move_cursor(follower.cursor.position, snapshot)
             return []
         removed = self._sent_logs.pop_logs(ancestor_block)
-        try:
-            hold_bytes(sum(map(len, removed)))
-        except QueryError:
-            self._sent_logs.append_chunk(LogChunk(removed))
-            raise
         follower.move_cursor(get_block_end(ancestor_block), snapshot)
         state.last_log_block = min(state.last_log_block, ancestor_block)
         return [mark_removed(log) for log in reversed(removed)]
@@ -348,9 +343,12 @@ class LogWatch:
         self._state.history_end_block = None
 
     async def read_next_logs(self, hold_bytes: Callable[[int], None] = lambda _: None) -> LogChanges:
-        """Return added or removed logs that may be sent now. `hold_bytes` gets their size, and may refuse."""
+        """Return added or removed logs that may be sent now.
+
+        `hold_bytes` gets the size of added logs, and may refuse. Removed logs are already in memory.
+        """
         snapshot = await self._select_snapshot()
-        removed = await self._follow_changes(snapshot, hold_bytes)
+        removed = await self._follow_changes(snapshot)
         self._state.cursor, self.has_more = self._follower.cursor, bool(removed)
         self._pinned = PinnedRange(snapshot, ScanRange(0, MAX_BLOCK), self._selection)
         if removed:
@@ -363,6 +361,14 @@ class LogWatch:
         """Raise unless every log that the client will hold is finalized or freshly confirmed."""
         if self._pinned is not None and self._state.last_log_block >= 0:
             self._chain.reader.check_block(self._pinned, self._state.last_log_block)
+
+    def has_changed_logs(self) -> bool:
+        """Tell whether `read_next_logs` may have logs to remove."""
+        try:
+            self.check_sent_logs()
+        except QueryError as error:
+            return isinstance(error, ReorgError)
+        return False
 
     def skip_history(self, pinned: PinnedRange, logs: LogBatch) -> bool:
         """Take the result of `eth_getFilterLogs`, so that the first poll does not repeat its old logs."""

@@ -23,6 +23,7 @@ from chainfill.api.responses import UnauthorizedError, drain_connection, is_clie
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
 from chainfill.runtime.fairness.accounts import charge_bytes, start_next_message
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.interruptions import Interruption
 
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_CONCURRENT_MESSAGES = 16
@@ -96,32 +97,52 @@ class _Connection:
         else:
             self._transport.abort()
 
+    async def _send_next_logs(
+        self, subscription_id: str, watch: LogWatch, sent_logs: SentLogs, request: OpenRequest
+    ) -> None:
+        """Afterwards, wait until there may be more. It can be cancelled and called again."""
+        feed, memory = self._chain.feed, self._context.subscription_memory
+        version, has_more = feed.version, False
+        await self._drain_buffer()
+        try:
+            added, removed = await watch.read_next_logs(request.hold_response)
+        except FilterNotFoundError:
+            raise
+        except QueryError:
+            pass  # The cursor stays where it is, and the next update tries again.
+        else:
+            if added or removed:
+                self._write_bytes(_encode_notifications(subscription_id, [*removed, *added]))
+            has_more = watch.has_more
+            del added, removed
+        sent_logs.drop_oldest(memory.get_history_limit(self._client.name))
+        await self._drain_buffer()
+        request.hold_response(0)
+        if has_more:
+            await asyncio.sleep(0)
+        else:
+            start_next_message()
+            await feed.wait_for_update(version)
+
     async def _send_notifications(
         self, subscription_id: str, watch: LogWatch, sent_logs: SentLogs, request: OpenRequest
     ) -> None:
-        feed, memory = self._chain.feed, self._context.subscription_memory
-        while not feed.is_closed:
-            version, has_more = feed.version, False
-            await self._drain_buffer()
-            try:
-                added, removed = await watch.read_next_logs(request.hold_response)
-            except FilterNotFoundError:
-                raise
-            except QueryError:
-                pass  # The cursor stays where it is, and the next update tries again.
-            else:
-                if added or removed:
-                    self._write_bytes(_encode_notifications(subscription_id, [*removed, *added]))
-                has_more = watch.has_more
-                del added, removed
-            sent_logs.drop_oldest(memory.get_history_limit(self._client.name))
-            await self._drain_buffer()
-            request.hold_response(0)
-            if has_more:
-                await asyncio.sleep(0)
-            else:
-                start_next_message()
-                await feed.wait_for_update(version)
+        """A change of the sent logs interrupts any wait, and their removal needs no time slice."""
+
+        def interrupt_after_change(has_changed: bool) -> None:
+            if has_changed and watch.has_changed_logs():
+                interruption.request()
+
+        interruption = Interruption()
+        with self._chain.notifier.add_listener(interrupt_after_change):
+            while not self._chain.feed.is_closed:
+                try:
+                    await self._send_next_logs(subscription_id, watch, sent_logs, request)
+                except asyncio.CancelledError as error:
+                    if not interruption.finish(error):
+                        raise
+                    interruption = Interruption()
+                    start_next_message()
         raise UnavailableError("The chain is no longer served.")
 
     async def _run_subscription(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+from collections.abc import Hashable
 
 import msgspec
 from aiohttp import web
@@ -72,8 +73,11 @@ class _Subscription:
         self._follower = Follower(request.app[CONTEXT], chain, selection, cursor, renderer)
         self._finalized_only = finalized_only
         self._finalized_block = -1
-        self._heartbeat_count = -1
+        self._heartbeat_count = chain.feed.heartbeat_count - 1
         self._is_stale = False
+        self._rollback_count = 0
+        self._broadcast_version: Hashable | None = None
+        """The history version in which a broadcast may move the cursor."""
         self._messages: list[bytes] = []
         self._encoded_cursor: Cursor | None = None
         self._event_id = b""
@@ -101,6 +105,7 @@ class _Subscription:
             follower.cursor = msgspec.structs.replace(
                 moved, config_version=cursor.config_version, source_digest=cursor.source_digest
             )
+            self._rollback_count += 1
             self._finalized_block = min(self._finalized_block, change.ancestor_block)
             self._add_message(b"rollback", ancestor_block=change.ancestor_block, reason=change.reason)
             follower.cursor = moved
@@ -120,7 +125,10 @@ class _Subscription:
         last_block = get_last_block(self._chain.reader, snapshot, self._finalized_only)
         if last_block is None or last_block < self._follower.next_block:
             return False
+        rollback_count = self._rollback_count
         events, position = await self._follower.read_next_page(snapshot, last_block)
+        if rollback_count != self._rollback_count:
+            return True  # `send_notices` has moved the cursor, so these events do not follow it.
         self._request[OPEN_REQUEST].hold_response(len(events))
         self._follower.move_cursor(position, snapshot)
         if events:
@@ -136,6 +144,13 @@ class _Subscription:
             }
         )
 
+    def _update_staleness(self, snapshot: Snapshot) -> None:
+        feed, cursor, was_stale = self._chain.feed, self._follower.cursor, self._is_stale
+        has_blocks = cursor.covered_block >= max(cursor.first_block, cursor.first_covered_block)
+        self._is_stale = feed.is_block_stale(cursor.covered_block) if has_blocks else feed.is_stale
+        if self._is_stale and not was_stale:
+            self._add_message(b"stale", finalized_block=snapshot.finalized_block)
+
     def _add_status_messages(self, snapshot: Snapshot) -> None:
         feed = self._chain.feed
         if snapshot.finalized_block is not None:
@@ -143,11 +158,7 @@ class _Subscription:
             if finalized_block > self._finalized_block:
                 self._finalized_block = finalized_block
                 self._add_message(b"finalized", finalized_block=finalized_block)
-        cursor, was_stale = self._follower.cursor, self._is_stale
-        has_blocks = cursor.covered_block >= max(cursor.first_block, cursor.first_covered_block)
-        self._is_stale = feed.is_block_stale(cursor.covered_block) if has_blocks else feed.is_stale
-        if self._is_stale and not was_stale:
-            self._add_message(b"stale", finalized_block=snapshot.finalized_block)
+        self._update_staleness(snapshot)
         if feed.heartbeat_count != self._heartbeat_count:
             self._heartbeat_count = feed.heartbeat_count
             self._add_message(
@@ -164,10 +175,12 @@ class _Subscription:
             self._request[OPEN_REQUEST].hold_response(0)
 
     def skip_blocks(self, snapshot: Snapshot, last_block: int) -> None:
-        if self._follower.cursor.covered_block <= last_block:
+        if self._broadcast_version is not None and self._follower.cursor.covered_block <= last_block:
             self._follower.move_cursor(_get_shared_block_end(last_block), snapshot)
 
     def send_events(self, snapshot: Snapshot, scan_range: ScanRange, shared: SharedRead) -> bool:
+        if self._broadcast_version is None:
+            return False
         if self._follower.cursor.covered_block >= scan_range.last_block:
             return True
         events, resume, _ = self._follower.render_shared_read(snapshot, scan_range, shared)
@@ -185,13 +198,34 @@ class _Subscription:
         return self.send_status(snapshot)
 
     def send_status(self, snapshot: Snapshot) -> bool:
+        self._add_status_messages(snapshot)
+        return self._write_messages() and self._broadcast_version is not None
+
+    def _write_messages(self) -> bool:
+        """Return whether the kernel has taken all that was written."""
+        messages, self._messages = self._messages, []
         if (transport := self._request.transport) is None or transport.is_closing():
             return False
-        self._add_status_messages(snapshot)
-        if self._messages:
-            write_chunk(self._request, b"".join(self._messages))
-            self._messages.clear()
+        if messages:
+            write_chunk(self._request, b"".join(messages))
         return not transport.get_write_buffer_size()
+
+    def send_notices(self, has_changed: bool) -> None:
+        """The `Listener` of this stream. It also sends the heartbeat if the previous one was missed."""
+        is_late = self._chain.feed.heartbeat_count > self._heartbeat_count + 1
+        if not has_changed and not (is_late and self._write_messages()):
+            return
+        reader = self._chain.reader
+        if self._broadcast_version != get_history_version(reader):
+            self._broadcast_version = None
+        if (snapshot := reader.find_loaded_snapshot(self._selection, self._follower.cursor)) is not None:
+            if self._broadcast_version is None:
+                self._follow_changes(snapshot)
+            (self._add_status_messages if is_late else self._update_staleness)(snapshot)
+        elif is_late and not self._is_stale:
+            self._is_stale = True  # Whether the events still hold is unknown until `run` has checked them.
+            self._add_message(b"stale", finalized_block=reader.replica.state.finalized_block)
+        self._write_messages()
 
     async def _follow_broadcast(self, snapshot: Snapshot) -> bool:
         """Return False if the cursor cannot join, and otherwise when the broadcast releases it."""
@@ -201,9 +235,11 @@ class _Subscription:
         if not is_at_block_end or cursor.entry is None:
             return False
         event_filter = self._selection.get_filter(snapshot.definition)
+        self._broadcast_version = get_history_version(self._chain.reader)
         has_joined = await self._chain.broadcaster.serve_subscriber(
             self, self._filter_key, event_filter, cursor.covered_block, self._finalized_only
         )
+        self._broadcast_version = None
         if has_joined:
             start_next_message()
             await drain_connection(self._request)
@@ -267,7 +303,8 @@ async def stream_events(request: web.Request) -> web.StreamResponse:
         # A config change can remove what the filter names. Reconnecting then gets the message.
         with contextlib.suppress(TimeoutError, ConnectionError, InvalidFilterError):
             await subscription.response.prepare(request)
-            await subscription.run()
+            with chain.notifier.add_listener(subscription.send_notices):
+                await subscription.run()
     finally:
         abort_connection(request)
     return subscription.response

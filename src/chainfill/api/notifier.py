@@ -1,0 +1,63 @@
+"""Tells each stream and subscription of a chain about rollbacks and staleness, whatever its own task awaits.
+
+That task may wait for a time slice, a lookup slot or a read, for as long as an overload lasts. This one waits
+for none of them. journal/bug-overload-delays-rollbacks.md has the measurements.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Iterator
+
+from chainfill.api.broadcast import get_history_version
+from chainfill.api.live_feed import CHECK_INTERVAL_SECONDS, LiveFeed
+from chainfill.query.snapshots import ChainReader
+from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS
+
+MAX_SLICE_SECONDS = 0.05
+
+Listener = Callable[[bool], None]
+"""Its argument is True after a change of the events or of their staleness, and False at a heartbeat."""
+
+
+class Notifier:
+    def __init__(self, reader: ChainReader, feed: LiveFeed) -> None:
+        self._reader = reader
+        self._feed = feed
+        self._listeners: dict[Listener, None] = {}
+        self._has_listeners = asyncio.Event()
+
+    @contextlib.contextmanager
+    def add_listener(self, listener: Listener) -> Iterator[None]:
+        self._listeners[listener] = None
+        self._has_listeners.set()
+        try:
+            yield
+        finally:
+            del self._listeners[listener]
+            if not self._listeners:
+                self._has_listeners.clear()
+
+    async def run(self) -> None:
+        reader, feed = self._reader, self._feed
+        notified_version: object = None
+        heartbeat_count = -1
+        while await self._has_listeners.wait():
+            version = get_history_version(reader), reader.replica.state.feed.epoch, feed.is_stale
+            if version == notified_version and heartbeat_count == feed.heartbeat_count:
+                await reader.replica.wait_for_change(CHECK_INTERVAL_SECONDS)
+                continue
+            has_changed = version != notified_version
+            notified_version, heartbeat_count = version, feed.heartbeat_count
+            await self._call_listeners(has_changed)
+
+    async def _call_listeners(self, has_changed: bool) -> None:
+        """Each slice lasts as long as the other work before it, so the calls get half of a busy loop."""
+        end_time = time.monotonic() + TIME_SLICE_SECONDS
+        for listener in list(self._listeners):
+            if listener in self._listeners:
+                listener(has_changed)
+            if (pause_time := time.monotonic()) >= end_time:
+                await asyncio.sleep(0)
+                now = time.monotonic()
+                end_time = now + min(max(now - pause_time, TIME_SLICE_SECONDS), MAX_SLICE_SECONDS)
