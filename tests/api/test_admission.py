@@ -8,11 +8,16 @@ from chainfill.api import early_rejection, export, responses
 from chainfill.api.admission import control, usage_saver
 from chainfill.api.auth import access, keys
 from chainfill.api.auth.usage import read_usage
+from chainfill.api.context import Chain
 from chainfill.query.scan.scanner import Scanner
-from chainfill.runtime.fairness.accounts import charge_cpu
+from chainfill.runtime.fairness import backlog
+from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
+from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from tests.api.deployment import LOCAL_API_KEY
+from tests.api.log_clients import CallError, SocketClient
 from tests.api.test_access import build_headers
+from tests.api.test_rpc import SWAP_FILTER
 from tests.harness.waiting import wait_until_async
 
 LOCAL_HEADERS = build_headers(LOCAL_API_KEY)
@@ -143,6 +148,44 @@ async def test_client_that_a_holder_rejects_is_refused_on_arrival(deployment, le
     assert (await server.get_error("events", 503, to_block=9))["message"] == "The server is overloaded."
     await server.get("")
     await server.get("events", to_block=9, headers=LOCAL_HEADERS)
+
+
+@pytest.mark.parametrize(
+    "path", ["", "sources", "activity", "views", "calls/names", "/v1/chains", "/v1/overview", "/metrics"]
+)
+async def test_every_route_refuses_an_overloading_client(server, monkeypatch, path):
+    monkeypatch.setattr(CpuScheduler, "is_full", lambda *_: True)
+
+    assert (await server.get_error(path, 503))["message"] == "The server is overloaded."
+    await server.get("changes", timeout=0)
+
+
+async def test_socket_refuses_reads_of_an_overloading_client(server, monkeypatch):
+    client = await SocketClient.connect(server)
+    monkeypatch.setattr(CpuScheduler, "is_full", lambda *_: True)
+
+    with pytest.raises(CallError, match="overloaded"):
+        await client.call("eth_getLogs", SWAP_FILTER)
+    await client.call("eth_subscribe", "logs", SWAP_FILTER)
+
+
+async def test_slow_statuses_of_one_client_leave_slots_for_another(server, monkeypatch):
+    monkeypatch.setattr(backlog, "MAX_BURST_WEIGHT", 4)
+    may_return, count_children = asyncio.Event(), Chain.count_children
+
+    async def count_slowly(chain):
+        if get_ticket().client != access.LOCAL_CLIENT.name:
+            await may_return.wait()
+        return await count_children(chain)
+
+    monkeypatch.setattr(Chain, "count_children", count_slowly)
+    monkeypatch.setattr(CpuScheduler, "is_full", lambda *_: False)
+    results = asyncio.as_completed([server.request("") for _ in range(100)], timeout=60)
+
+    assert (await next(results)).status == 503
+    await server.get("", headers=LOCAL_HEADERS)
+    may_return.set()
+    assert [(await result).status for result in results].count(200) >= control.STATUS_SLOTS // 2
 
 
 @pytest.mark.slow

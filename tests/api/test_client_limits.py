@@ -1,9 +1,11 @@
 """What one client can hold: memory, connections and request slots."""
 
 import asyncio
+import contextlib
 import json
 import socket
 from collections import Counter
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -13,9 +15,12 @@ from chainfill.api import follower, middleware, responses
 from chainfill.api import server as api_server
 from chainfill.api.admission.connection_monitor import ConnectionMonitor
 from chainfill.api.auth import access
+from chainfill.query.errors import UnavailableError
 from chainfill.query.scan import scanner
 from chainfill.query.segments import segment_reads
-from tests.api.test_admission import build_request, open_connection, read_head
+from chainfill.runtime.fairness.errors import OverloadedError
+from tests.api.scripted_leader import build_config
+from tests.api.test_admission import LOCAL_HEADERS, build_request, open_connection, read_head
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 from tests.harness.waiting import wait_until_async
 
@@ -175,3 +180,60 @@ def test_client_has_the_time_to_read_its_receive_buffer(monkeypatch, read_bytes,
             return loop.time() - start_time
 
     assert uvloop.run(measure_stall()) >= 0.2 * min_timeout_count
+
+
+def create_access_control(tmp_path):
+    settings = SimpleNamespace(bind_host="127.0.0.1", local_api_key=None)
+    return access.AccessControl(settings, build_config().api, tmp_path / "quotas")
+
+
+async def test_unread_pages_of_many_clients_stay_within_the_memory_of_a_process(tmp_path):
+    control, page_bytes, held_bytes = create_access_control(tmp_path), 6 << 20, 0
+
+    async def hold_response(name, byte_count):
+        request = await requests.enter_async_context(control.open_request(access.Client(name), False))
+        request.hold_response(byte_count)
+
+    async with contextlib.AsyncExitStack() as requests:
+        for index in range(600):
+            with contextlib.suppress(UnavailableError):
+                await hold_response(str(index), page_bytes)
+                held_bytes += page_bytes
+        await hold_response("stream", follower.MAX_MESSAGE_DATA_BYTES * 4)
+    assert 0 < held_bytes <= access.MAX_UNSENT_BYTES_PER_PROCESS
+
+    async with contextlib.AsyncExitStack() as requests:
+        await hold_response("largest", 2 * access.MAX_UNSENT_BYTES_PER_PROCESS)
+
+
+async def test_open_requests_of_many_clients_leave_room_for_another(tmp_path, monkeypatch):
+    monkeypatch.setattr(access, "MAX_OPEN_REQUESTS_PER_PROCESS", 64)
+    control, counts = create_access_control(tmp_path), Counter()
+    async with contextlib.AsyncExitStack() as requests:
+        for name in "abcd":
+            with contextlib.suppress(OverloadedError):
+                for _ in range(100):
+                    await requests.enter_async_context(control.open_request(access.Client(name), False))
+                    counts[name] += 1
+
+    assert counts == {"a": 32, "b": 16, "c": 8, "d": 4}
+
+
+async def test_pages_are_shorter_while_other_clients_leave_theirs_unread(deployment, leader, monkeypatch):
+    monkeypatch.setattr(access, "MAX_UNSENT_BYTES_PER_PROCESS", 6 << 20)
+    leader.swaps_per_pool = 150
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    connections, sizes = [await open_connection(server) for _ in range(2)], []
+    for reader, writer in connections:
+        writer.write(build_request("limit=10000&to_block=100"))
+        status, headers = await read_head(reader)
+        assert status == 200
+        sizes.append(int(headers["Content-Length"]))
+
+    events = await server.list_items("events", to_block=100, limit=10_000, headers=LOCAL_HEADERS)
+
+    assert events == leader.list_events()
+    assert sizes[1] < sizes[0] <= 3 << 20
+    for _, writer in connections:
+        writer.close()

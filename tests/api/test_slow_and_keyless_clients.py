@@ -26,11 +26,15 @@ function = "name() returns (string name)"
 PARTITION_BYTES = 16 << 20
 
 
+async def yield_one_batch(*_):
+    yield mock.Mock()
+
+
 async def test_calls_table_is_sent_to_a_client_that_reads_100_kb_a_second(tmp_path, monkeypatch):
     """The client's reads advance the event loop's clock, by 168 s in all."""
     monkeypatch.setattr(deployment_module, "build_config", lambda: build_config(CALLS_TEXT))
     monkeypatch.setattr(calls.CallTable, "list_partitions", lambda *_: [[DerivedPage(0, 100)]])
-    monkeypatch.setattr(calls, "read_stored_rows", mock.AsyncMock())
+    monkeypatch.setattr(calls, "read_stored_rows", yield_one_batch)
     monkeypatch.setattr(calls, "encode_call_rows", lambda *_: bytes(PARTITION_BYTES))
     loop, body = asyncio.get_running_loop(), bytearray()
     get_real_time = loop.time

@@ -4,11 +4,12 @@ import random
 import socket
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
 from chainfill.query.readers.task_connection import TaskConnection
-from chainfill.runtime.fairness import accounts, cpu_scheduler, transfer_pacer
+from chainfill.runtime.fairness import accounts, cpu_scheduler, fair_queue, transfer_pacer
 from chainfill.runtime.fairness.accounts import Account, Ticket
 from chainfill.runtime.fairness.backlog import (
     BURST_SECONDS,
@@ -233,3 +234,34 @@ async def test_transfer_in_progress_notices_a_new_client(monkeypatch):
     assert not waiter.done()
     with track_lookup(pacer, LIGHT):
         assert await waiter is pacer
+
+
+async def test_subtask_is_charged_to_its_request():
+    accounts.current_account.set(account := Account.from_ticket(LIGHT))
+
+    await accounts.create_charged_task(use_slices([], "subtask", 20))
+    (task := accounts.create_charged_task(use_slices([], "cancelled", 1))).cancel()
+    await asyncio.wait([task])
+
+    assert account.cpu_seconds >= 20 * TIME_SLICE_SECONDS
+
+
+async def test_queue_refuses_on_arrival_what_its_recent_rate_cannot_serve(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr(fair_queue, "time", clock)
+    queue, now, waiters = FairQueue(capacity=1, max_delay=60), 0.0, []
+    await queue.take_slot(HEAVY)
+    waiter = asyncio.create_task(queue.take_slot(HEAVY))
+    await asyncio.sleep(0)
+    now = 10.0
+    queue.release_slot(HEAVY.client)
+    await waiter
+
+    while not queue.is_full(HEAVY):
+        waiters.append(asyncio.create_task(queue.take_slot(HEAVY)))
+        await asyncio.sleep(0)
+
+    assert len(waiters) == 4 and not queue.is_full(LIGHT)
+    for waiter in waiters:
+        waiter.cancel()
+    await asyncio.wait(waiters)

@@ -1,6 +1,7 @@
 """What every request passes through: keys and quotas, error bodies, CORS and metrics."""
 
 import asyncio
+import functools
 import logging
 import time
 
@@ -11,7 +12,12 @@ from aiohttp.typedefs import Handler
 from chainfill.api.admission.ledger import LedgerAccount
 from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST, Context
 from chainfill.api.early_rejection import RejectingProtocol
-from chainfill.api.jsonrpc.calls import WATCH_START_METHODS, refuse_calls
+from chainfill.api.jsonrpc.calls import (
+    MAX_LIGHT_RPC_BYTES,
+    WATCH_START_METHODS,
+    is_light_message,
+    refuse_calls,
+)
 from chainfill.api.responses import (
     COMMON_HEADERS,
     IDLE_TIMEOUT_SECONDS,
@@ -25,7 +31,7 @@ from chainfill.api.responses import (
 from chainfill.model.abi import ArgumentError
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
 from chainfill.query.filters import InvalidFilterError
-from chainfill.runtime.fairness.accounts import charge_bytes
+from chainfill.runtime.fairness.accounts import charge_bytes, get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.transfer_pacer import current_pacer
 
@@ -33,14 +39,17 @@ logger = logging.getLogger(__name__)
 
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
-QUERY_ROUTES = frozenset(
-    {"/v1/sql", *(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc", "views/{view}"))}
+STATUS_ROUTES = frozenset(
+    {
+        *("/metrics", "/v1/chains", "/v1/cluster", "/v1/overview"),
+        *(f"/v1/chains/{{chain}}{suffix}" for suffix in ("", "/sources", "/activity")),
+    }
 )
-"""The others wait under overload: monitoring is needed most then, and `EventSource` gives up at a 503."""
+CHANGES_ROUTE = "/v1/chains/{chain}/changes"
+"""It has a sink's rollbacks, so it waits under overload. So do streams: `EventSource` gives up at a 503."""
 REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)
 STREAM_ROUTE = "/v1/chains/{chain}/stream"
 RPC_ROUTE = "/v1/chains/{chain}/rpc"
-MAX_LIGHT_RPC_BYTES = 64 << 10
 EXPOSED_HEADERS = (
     "Retry-After, Chainfill-To-Block, Chainfill-To-Blocks, Chainfill-Watermark, Chainfill-Config-Version"
 )
@@ -74,12 +83,6 @@ async def _read_small_rpc_body(request: web.Request, route: str) -> bytes:
     return await request.read()
 
 
-async def _is_light_rpc(request: web.Request, route: str) -> bool:
-    """Calls that read no logs wait under overload. If one fails, viem polls by block number for good."""
-    body = await _read_small_rpc_body(request, route)
-    return bool(body) and (b"eth_get" not in body or b"eth_newFilter" in body)
-
-
 async def _starts_watch(request: web.Request, route: str) -> bool:
     body = await _read_small_rpc_body(request, route)
     return any(method.encode() in body for method in WATCH_START_METHODS)
@@ -87,6 +90,7 @@ async def _starts_watch(request: web.Request, route: str) -> bool:
 
 async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
     if request.method == hdrs.METH_POST:
+        request[OPEN_REQUEST].hold_response(min(request.content_length or 0, request.client_max_size))
         await _read_body(request)
     response = await handler(request)
     if response.prepared:
@@ -97,6 +101,7 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
     if byte_count > LARGE_RESPONSE_BYTES:
         try:
             await response.prepare(request)
+            request.writer.send_headers()  # Or aiohttp joins them with a copy of the body.
             await response.write_eof()
         except BaseException:
             reset_connection(request)
@@ -104,6 +109,11 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
         if isinstance(response, web.Response):
             response.body = None  # aiohttp keeps a connection's last response until its next request.
     return response
+
+
+async def _call_status_handler(handler: Handler, request: web.Request) -> web.StreamResponse:
+    async with request.app[CONTEXT].admission.statuses.acquire(get_ticket()):
+        return await handler(request)
 
 
 async def _admit_request(
@@ -116,11 +126,13 @@ async def _admit_request(
     admission.ledger.count_request(client.slot)
     try:
         access.charge(client)
-        can_reject = route in QUERY_ROUTES and not is_stream
+        can_reject = not is_stream and route != CHANGES_ROUTE
         if can_reject and route == RPC_ROUTE:
-            can_reject = not await _is_light_rpc(request, route)
-        if can_reject and admission.is_overloaded(client):
+            can_reject = not is_light_message(await _read_small_rpc_body(request, route))
+        if can_reject and admission.is_overloaded(client, is_status := route in STATUS_ROUTES):
             raise OverloadedError
+        if can_reject and is_status:
+            handler = functools.partial(_call_status_handler, handler)
         async with access.open_request(client, is_stream) as request[OPEN_REQUEST]:
             current_pacer.set(admission.transfer_pacer)
             account = LedgerAccount(admission.ledger, client)

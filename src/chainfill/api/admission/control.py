@@ -26,11 +26,15 @@ MAX_LOOKUP_DELAY_SECONDS = 2.0
 HOLDER_REJECTION_SECONDS = 0.02
 """After a storage node has rejected a client, those with as high a load are rejected here for this long."""
 EXPORT_READ_SLOTS = 16
+CALL_READ_SLOTS = 2
 LARGE_PAGE_SLOTS = 4
 MAX_SMALL_PAGE_ROWS = 1000
 MAX_SMALL_PAGE_DATA_BYTES = 1 << 20
 MAX_OPEN_EXPORTS = 128
 MAX_EXPORT_DELAY_SECONDS = 30.0
+STATUS_SLOTS = 64
+MAX_STATUS_DELAY_SECONDS = 5.0
+"""A status takes up to 4.5 seconds while a store is down."""
 MIN_REBALANCED_QUEUE_LENGTH = 6
 REBALANCE_INTERVAL_SECONDS = 0.05
 
@@ -102,6 +106,10 @@ class AdmissionControl:
         """Each may have one partition in a temporary file."""
         self.export_reads = FairQueue(EXPORT_READ_SLOTS, max_delay=None)
         """Exports that hold partitions in memory."""
+        self.call_reads = FairQueue(CALL_READ_SLOTS, max_delay=None)
+        """Exports of calls tables that hold stored pages in memory."""
+        self.statuses = FairQueue(STATUS_SLOTS, MAX_STATUS_DELAY_SECONDS)
+        """Apart from the lookups, since monitoring is needed most while those hang."""
         self._large_pages = FairQueue(LARGE_PAGE_SLOTS, max_delay=None)
         self._lookups = FairQueue(MIN_LOOKUP_SLOTS, MAX_LOOKUP_DELAY_SECONDS)
         self._timeouts = TimeoutQueue()
@@ -111,12 +119,14 @@ class AdmissionControl:
 
     @property
     def waiting_count(self) -> int:
-        queues = (self._lookups, self.open_exports, self.export_reads)
+        queues = (self._lookups, self.open_exports, self.export_reads, self.call_reads, self.statuses)
         return self.scheduler.waiting_count + sum(queue.waiting_count for queue in queues)
 
-    def is_overloaded(self, client: Client) -> bool:
-        """Return whether a new lookup of `client` would be rejected."""
+    def is_overloaded(self, client: Client, is_status: bool = False) -> bool:
+        """Return whether a new lookup or status request of `client` would be rejected."""
         load = self.ledger.get_load(client.slot, time.time())
+        if is_status:
+            return self.scheduler.is_full(load) or self.statuses.is_full(Ticket(client.name, load))
         return (
             self._is_rejected_by_holder(load)
             or self.scheduler.is_full(load)

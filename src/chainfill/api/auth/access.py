@@ -39,8 +39,15 @@ MAX_ADDRESS_STREAM_SHARE = 0.9
 """With `public`, of the streams that the other clients leave. One address may be a proxy for all users."""
 MAX_OPEN_REQUESTS_PER_CLIENT = 1024
 """On one process, without streams. A request that waits for its range takes CPU time at every commit."""
+MAX_OPEN_REQUESTS_PER_PROCESS = 8192
+"""A client gets one only while it has fewer than are left."""
 MAX_UNSENT_BYTES_PER_CLIENT = 64 << 20
 """On one process, of large responses that the client has not read yet."""
+MAX_UNSENT_BYTES_PER_PROCESS = 192 << 20
+"""A response may take half of what is left, so the largest ones are refused first."""
+RENDERED_ROW_BYTES = 1024
+"""A little more than a typical event's JSON."""
+MIN_SHORTENED_ROW_COUNT = LARGE_RESPONSE_BYTES // RENDERED_ROW_BYTES
 REFRESH_TIMEOUT_SECONDS = 5.0
 """A request waits this long for the keys, if their lease has expired."""
 EXPIRED_LEASE_MESSAGE = "The server cannot read the API keys from the metadata store."
@@ -141,6 +148,7 @@ class OpenRequest:
             access._remove_stream(self.client)
         else:
             decrement_count(access._request_counts, self.client.name)
+            access._request_count -= 1
         if self._interruption.finish(error) and self.error is not None:
             raise self.error from None
 
@@ -148,15 +156,24 @@ class OpenRequest:
         """Set the size of what the request has rendered and not sent. One response may exceed the limit."""
         if not self._held_byte_count and byte_count <= LARGE_RESPONSE_BYTES:
             return
-        name, unsent_byte_counts = self.client.name, self._access._unsent_byte_counts
-        decrement_count(unsent_byte_counts, name, self._held_byte_count)
+        access, name = self._access, self.client.name
+        decrement_count(access._unsent_byte_counts, name, self._held_byte_count)
+        access._unsent_byte_count -= self._held_byte_count
         self._held_byte_count = 0
         if byte_count > LARGE_RESPONSE_BYTES:
-            other_count = unsent_byte_counts[name]
-            if other_count and other_count + byte_count > MAX_UNSENT_BYTES_PER_CLIENT:
-                raise _create_unread_error() from OverloadedError()
+            access._check_unsent_bytes(name, byte_count)
             self._held_byte_count = byte_count
-            unsent_byte_counts[name] += byte_count
+            access._unsent_byte_counts[name] += byte_count
+            access._unsent_byte_count += byte_count
+
+    def limit_row_count(self, row_count: int) -> int:
+        """Return a page size that `hold_response` is likely to admit beside the other responses."""
+        if row_count <= MIN_SHORTENED_ROW_COUNT:
+            return row_count
+        access = self._access
+        own_count = access._unsent_byte_counts[self.client.name]
+        byte_count = (MAX_UNSENT_BYTES_PER_PROCESS - access._unsent_byte_count - own_count) // 2
+        return min(row_count, max(MIN_SHORTENED_ROW_COUNT, byte_count // RENDERED_ROW_BYTES))
 
     def interrupt(self, error: QueryError) -> None:
         """Cancel the request's handler from another task, and raise `error` in its place."""
@@ -187,7 +204,7 @@ class AccessControl:
         self._stream_counts: Counter[str] = Counter()
         self._request_counts: Counter[str] = Counter()
         self._unsent_byte_counts: Counter[str] = Counter()
-        self.stream_count = 0
+        self.stream_count = self._request_count = self._unsent_byte_count = 0
 
     @property
     def is_local_only(self) -> bool:
@@ -318,6 +335,22 @@ class AccessControl:
             raise OverloadedError(
                 f"The client has its maximum of {MAX_OPEN_REQUESTS_PER_CLIENT} open requests."
             )
+        if count >= MAX_OPEN_REQUESTS_PER_PROCESS - self._request_count:
+            raise OverloadedError(
+                f"The server is near its maximum of {MAX_OPEN_REQUESTS_PER_PROCESS} open requests."
+            )
         if self._unsent_byte_counts.get(name, 0) > MAX_UNSENT_BYTES_PER_CLIENT:
             raise _create_unread_error() from OverloadedError()
         self._request_counts[name] = count + 1
+        self._request_count += 1
+
+    def _check_unsent_bytes(self, name: str, byte_count: int) -> None:
+        """A response of any size is admitted if the client has no other, and half of the budget is left."""
+        own_count, capacity = self._unsent_byte_counts[name], MAX_UNSENT_BYTES_PER_PROCESS
+        if own_count and own_count + byte_count > MAX_UNSENT_BYTES_PER_CLIENT:
+            raise _create_unread_error() from OverloadedError()
+        if min(own_count + 2 * byte_count, capacity // 2) > capacity - self._unsent_byte_count:
+            raise UnavailableError(
+                f"The server is near its maximum of {capacity >> 20} MiB of unread responses, and this one "
+                f"has {byte_count:,} bytes."
+            ) from OverloadedError()

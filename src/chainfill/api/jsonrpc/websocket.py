@@ -13,7 +13,7 @@ from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 from chainfill.api.admission.ledger import LedgerAccount
 from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import CONTEXT, OPEN_REQUEST
-from chainfill.api.jsonrpc.calls import Batch, refuse_calls
+from chainfill.api.jsonrpc.calls import Batch, is_light_message, refuse_calls
 from chainfill.api.jsonrpc.criteria import load_criteria
 from chainfill.api.jsonrpc.log_watch import LogWatch, start_watch
 from chainfill.api.jsonrpc.objects import FilterObject
@@ -175,9 +175,9 @@ class _Connection:
             watch = LogWatch(context, self._chain, criteria, state, sent_logs)
             await self._send_notifications(subscription_id, watch, sent_logs, request)
 
-    async def _run_on_account(self, coroutine: Coroutine[object, object, None]) -> None:
+    async def _run_on_account(self, coroutine: Coroutine[object, object, None], can_reject: bool) -> None:
         admission = self._context.admission
-        await admission.scheduler.run(LedgerAccount(admission.ledger, self._client), coroutine, False)
+        await admission.scheduler.run(LedgerAccount(admission.ledger, self._client), coroutine, can_reject)
 
     async def _answer_calls(self, data: bytes, request: OpenRequest, deadline: float) -> None:
         subscriber = _Subscriber(self)
@@ -196,13 +196,16 @@ class _Connection:
                 await self._drain_buffer()
 
     async def _handle_message(self, data: bytes, deadline: float) -> None:
-        """Each has the quotas of an HTTP request. It waits under overload: no client retries a subscribe."""
+        """Each has the quotas and the admission of an HTTP request."""
         access, admission, client = self._context.access, self._context.admission, self._client
         admission.ledger.count_request(client.slot)
         try:
             access.charge(client)
+            can_reject = b"eth_subscribe" not in data and not is_light_message(data)
+            if can_reject and admission.is_overloaded(client):
+                raise OverloadedError
             async with access.open_request(client, False) as request:
-                await self._run_on_account(self._answer_calls(data, request, deadline))
+                await self._run_on_account(self._answer_calls(data, request, deadline), can_reject)
         except (QueryError, OverloadedError) as error:
             if self._open_request.error is not None:
                 raise
@@ -217,7 +220,7 @@ class _Connection:
     async def subscribe(self, fields: FilterObject, sent: asyncio.Event) -> str:
         subscription_id = f"0x{1 << 127 | secrets.randbits(127):x}"
         accepted = asyncio.get_running_loop().create_future()
-        run = self._run_on_account(self._run_subscription(subscription_id, fields, accepted, sent))
+        run = self._run_on_account(self._run_subscription(subscription_id, fields, accepted, sent), False)
         self._subscriptions[subscription_id] = self._tasks.create_task(run)
         await asyncio.shield(accepted)
         return subscription_id

@@ -2,17 +2,20 @@
 
 import logging
 import time
+from contextlib import aclosing, closing
 from dataclasses import replace
 
 from aiohttp import web
 
+from chainfill.api.admission.unsent_data import CHUNK_BYTES, UnsentData
 from chainfill.api.context import CONTEXT, Chain
 from chainfill.api.parameters import CALL_PARAMETERS, Query
 from chainfill.api.responses import begin_body, end_body, reset_connection, send_chunk
 from chainfill.metastore.manifest import DerivedPage
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.derived_tables.call_table import CallTable, list_call_tables, read_stored_rows
+from chainfill.query.derived_tables.call_pages import read_stored_rows
+from chainfill.query.derived_tables.call_table import CallTable, list_call_tables
 from chainfill.query.errors import QueryError, UnavailableError
 from chainfill.query.export.call_copy import encode_call_rows
 from chainfill.query.export.copy_encoder import COPY_SCHEMA
@@ -72,7 +75,7 @@ async def get_call_rows(request: web.Request) -> web.StreamResponse:
     response.headers["Chainfill-To-Block"] = str(pinned.last_block)
     response.headers["Chainfill-Config-Version"] = pinned.snapshot.definition.version
 
-    async def send_data(data: bytes) -> None:
+    async def send_data(data: bytes | memoryview) -> None:
         await chain.reader.confirm(pinned, pinned.last_block, time.monotonic() + range_request.timeout)
         if not response.prepared:
             await begin_body(request, response)
@@ -81,15 +84,28 @@ async def get_call_rows(request: web.Request) -> web.StreamResponse:
 
     table = selection.get_filter(pinned.snapshot.definition)
     expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
+
+    async def encode_partition(pages: list[DerivedPage], unsent: UnsentData) -> None:
+        """It does not wait for the client, so a slow one holds neither a slot nor the pages."""
+        async with (
+            context.admission.call_reads.acquire(get_ticket()),
+            chain.reader.guard_reads(),
+            aclosing(read_stored_rows(context.blobs, pages)) as batches,
+        ):
+            if time.monotonic() > expiry_time:
+                raise UnavailableError("The objects of the response's snapshot may be deleted.")
+            async for rows in batches:
+                unsent.append_buffers([await run_in_thread(encode_call_rows, table, rows)])
+                if unsent.memory_size > CHUNK_BYTES:
+                    await unsent.spool(context.settings.scratch_directory)
+
     try:
         async with context.admission.open_exports.acquire(get_ticket()):
             for pages in partitions:
-                async with context.admission.export_reads.acquire(get_ticket()), chain.reader.guard_reads():
-                    if time.monotonic() > expiry_time:
-                        raise UnavailableError("The objects of the response's snapshot may be deleted.")
-                    rows = await read_stored_rows(context.blobs, pages)
-                    data = await run_in_thread(encode_call_rows, table, rows, pages[-1].last_block)
-                await send_data(data)
+                with closing(UnsentData()) as unsent:
+                    await encode_partition(pages, unsent)
+                    while chunk := await unsent.take_chunk():
+                        await send_data(chunk)
             await send_data(ARROW_END_OF_STREAM)
             await end_body(request)
     except BaseException as error:

@@ -81,7 +81,7 @@ async def get_events(request: web.Request) -> web.StreamResponse:
                 pinned.snapshot,
                 selection.get_filter(definition),
                 pinned.scan_range,
-                limit,
+                request[OPEN_REQUEST].limit_row_count(limit),
                 allows_short_page=pinned.is_overdue,
                 admit_large_page=slot.acquire,
             )
@@ -130,7 +130,7 @@ async def get_children(request: web.Request) -> web.Response:
                 pinned.snapshot,
                 selection.get_filter(definition),
                 pinned.scan_range,
-                limit,
+                request[OPEN_REQUEST].limit_row_count(limit),
                 chain.children,
                 allows_short_page=pinned.is_overdue,
             )

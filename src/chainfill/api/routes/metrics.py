@@ -20,6 +20,7 @@ from chainfill.metastore.manifest import ChangeReason
 from chainfill.metastore.progress import Progress
 from chainfill.query.errors import UnavailableError
 from chainfill.query.snapshots import IndexingState
+from chainfill.runtime.fairness.accounts import create_charged_task
 
 Samples = Iterable[tuple[list[str], float | None]]
 
@@ -93,7 +94,8 @@ async def _describe_readable_chains(context: Context) -> list[models.ChainStatus
         except UnavailableError:
             return None
 
-    return list(filter(None, await asyncio.gather(*map(describe_if_readable, context.chains.values()))))
+    tasks = [create_charged_task(describe_if_readable(chain)) for chain in context.chains.values()]
+    return list(filter(None, await asyncio.gather(*tasks)))
 
 
 def _count_error_rollbacks(state: ChainState) -> int:

@@ -1,25 +1,38 @@
 """Status, sources, cluster health and probes."""
 
 import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
 
 from aiohttp import web
 
 from chainfill.api import models
-from chainfill.api.context import CONTEXT, Context
+from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.parameters import check_no_parameters
 from chainfill.api.responses import create_json_response
 from chainfill.api.status import describe_activity, describe_chain, describe_sources, report_current_state
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.query.errors import UnavailableError
+from chainfill.runtime.fairness.accounts import create_charged_task
+
+Result = TypeVar("Result")
 
 routes = web.RouteTableDef()
+
+
+def _describe_chains(
+    context: Context, describe: Callable[[Context, Chain], Coroutine[Any, Any, Result]]
+) -> Awaitable[list[Result]]:
+    return asyncio.gather(
+        *(create_charged_task(describe(context, chain)) for chain in context.chains.values())
+    )
 
 
 @routes.get("/v1/chains")
 async def list_chains(request: web.Request) -> web.Response:
     check_no_parameters(request)
     context = request.app[CONTEXT]
-    statuses = await asyncio.gather(*(describe_chain(context, chain) for chain in context.chains.values()))
+    statuses = await _describe_chains(context, describe_chain)
     return create_json_response(models.ChainList(statuses))
 
 
@@ -85,9 +98,9 @@ async def get_overview(request: web.Request) -> web.Response:
     check_no_parameters(request)
     context = request.app[CONTEXT]
     parts = await asyncio.gather(
-        asyncio.gather(*(describe_chain(context, chain) for chain in context.chains.values())),
-        asyncio.gather(*(describe_activity(context, chain) for chain in context.chains.values())),
-        describe_cluster(context),
+        _describe_chains(context, describe_chain),
+        _describe_chains(context, describe_activity),
+        create_charged_task(describe_cluster(context)),
     )
     return create_json_response(models.Overview(*parts))
 

@@ -60,7 +60,7 @@ async def get_rows(request: web.Request) -> web.Response:
     if body := await context.view_cache.find_body(chain.reader, request.raw_path):
         return web.Response(body=body, content_type="application/json")
     query = Query(request, VIEW_PARAMETERS, takes_any_filter=True)
-    limit, filters = query.get_limit(), query.get_other_filters()
+    limit, filters = request[OPEN_REQUEST].limit_row_count(query.get_limit()), query.get_other_filters()
     cursor = decode_view_cursor(query.get_values("cursor")[0], query.digest) if "cursor" in query else None
 
     async def read_rows(view: PinnedView) -> web.Response:
@@ -89,7 +89,7 @@ async def get_rows(request: web.Request) -> web.Response:
                 snapshot.definition.version,
             )
         )
-        if cursor is None:
+        if cursor is None and limit == query.get_limit():
             context.view_cache.add_body(request.raw_path, range_request.to_block, view.pinned, body)
         return web.Response(body=body, content_type="application/json")
 

@@ -21,7 +21,7 @@ from chainfill.query.readers.sockets import (
 )
 from chainfill.query.sql.messages import MAX_CONCURRENT_EXPORTS, MAX_CONCURRENT_QUERIES, Limits
 from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions
-from chainfill.query.views.messages import MAX_FILTERED_BUILDS
+from chainfill.query.views.messages import MAX_FILTERED_BUILDS, MAX_RECENT_BUILDS
 from chainfill.settings import ProcessSettings, count_usable_cores
 
 MAX_DEFAULT_READERS = 16
@@ -107,7 +107,10 @@ class BulkLauncher:
             get_sql_limits(self._config),
             engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * process_count),
             exports=Pool(listeners[Role.EXPORT], MAX_CONCURRENT_EXPORTS * process_count),
-            views=Pool(listeners[Role.VIEW], MAX_VIEW_ENGINES + MAX_FILTERED_BUILDS * process_count),
+            views=Pool(
+                listeners[Role.VIEW],
+                MAX_VIEW_ENGINES + (MAX_FILTERED_BUILDS + MAX_RECENT_BUILDS) * process_count,
+            ),
             spill_directory=str(get_spill_directory(self._settings)),
             fragments=Pool(listeners[Role.FRAGMENT], count_reader_processes(count_readers(self._config))),
         )

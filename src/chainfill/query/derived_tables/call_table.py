@@ -1,6 +1,7 @@
 """The table of a `[calls.NAME]`: its columns, and its rows from the pages of its timeline."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from contextlib import aclosing
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -15,7 +16,6 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.timestamp_requests import TimestampRequest
 from chainfill.model.abi.call_rows import (
     ADDRESS_SIZE,
-    CALL_SCHEMA,
     decode_arguments,
     decode_outputs,
     get_keys,
@@ -24,6 +24,7 @@ from chainfill.model.abi.columns import build_hex_array
 from chainfill.model.abi.model import Parameter
 from chainfill.model.config.derived import CallDefinition
 from chainfill.model.config.model import ChainDefinition
+from chainfill.query.derived_tables.call_pages import concatenate_rows, group_pages, read_stored_rows
 from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import MissingDerivedRowsError
 from chainfill.query.readers.frames import Buffer, view_buffer
@@ -33,11 +34,7 @@ from chainfill.query.sql.identifiers import make_names_unique
 from chainfill.query.sql.messages import Scan, TableSchema
 from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.tables import list_parameter_fields, make_fields_unique
-from chainfill.storage import BlobStore
-from chainfill.storage.derived_pages import DerivedReader
 
-PARTITION_ROWS = 65_536
-MAX_PARTITION_PAGES = 256
 LEADING_COLUMNS = ("address", "block_number")
 TRAILING_COLUMNS = ("call_error", "chain", "finalized")
 
@@ -72,8 +69,10 @@ class CallTable(DerivedTable):
         last_block = min(conditions.upper_bounds.get("block_number", context.last_block), context.last_block)
         finalized_block = -1 if snapshot.finalized_block is None else snapshot.finalized_block
         for pages in self.list_partitions(snapshot, first_block, last_block):
-            rows = await read_stored_rows(context.blobs, pages)
-            yield [await context.readers.run_task(_RowsTask(self, scan.columns, rows, finalized_block))]
+            async with aclosing(read_stored_rows(context.blobs, pages)) as batches:
+                async for rows in batches:
+                    task = _RowsTask(self, scan.columns, rows, finalized_block)
+                    yield [await context.readers.run_task(task)]
 
     def get_spec(self, definition: ChainDefinition) -> TimelineSpec:
         return next(
@@ -98,7 +97,7 @@ class CallTable(DerivedTable):
             for page in timeline.get_pages(first_block, last_block)
             if page.row_count and first_block <= last_block
         ]
-        return list(_group_pages(pages))
+        return list(group_pages(pages))
 
     def build_batch(
         self, rows: pa.RecordBatch, column_names: Sequence[str], finalized_block: int, use_sql_types: bool
@@ -126,24 +125,6 @@ def list_call_tables(definition: ChainDefinition) -> list[CallTable]:
     return [CallTable(definition.name, call.name, call) for call in definition.calls or ()]
 
 
-async def read_stored_rows(blobs: BlobStore, pages: Sequence[DerivedPage]) -> pa.RecordBatch:
-    return _concatenate_rows(await DerivedReader(blobs).read_pages(pages))
-
-
-def _concatenate_rows(tables: Sequence[pa.Table]) -> pa.RecordBatch:
-    columns = pa.concat_tables([CALL_SCHEMA.empty_table(), *tables]).columns
-    return pa.record_batch([column.combine_chunks() for column in columns], CALL_SCHEMA)
-
-
-def _group_pages(pages: Sequence[DerivedPage]) -> Iterator[list[DerivedPage]]:
-    start = row_count = 0
-    for stop, page in enumerate(pages, 1):
-        row_count += page.row_count
-        if row_count >= PARTITION_ROWS or stop - start == MAX_PARTITION_PAGES or stop == len(pages):
-            yield list(pages[start:stop])
-            start, row_count = stop, 0
-
-
 class _SchemaTask(NamedTuple):
     """These tasks need the decoder's kernels, which an API process does not load."""
 
@@ -155,7 +136,7 @@ class _SchemaTask(NamedTuple):
     async def run(self, scanner: Scanner) -> TableSchema:
         table = self.table
         batch = table.build_batch(
-            _concatenate_rows([]), [*LEADING_COLUMNS, *table.parameters, *TRAILING_COLUMNS], -1, True
+            concatenate_rows([]), [*LEADING_COLUMNS, *table.parameters, *TRAILING_COLUMNS], -1, True
         )
         text_fields = tuple(
             field

@@ -23,7 +23,7 @@ def format_call_rows(table: CallTable, rows: pa.RecordBatch) -> bytes:
     return bytes(write_rows(convert_columns(batch, [*names, "call_error"])[0]))
 
 
-def encode_call_rows(table: CallTable, rows: pa.RecordBatch, last_block: int) -> bytes:
-    """Return a record batch of `COPY_SCHEMA` for the stored `rows`."""
-    text = format_call_rows(table, rows)
+def encode_call_rows(table: CallTable, rows: pa.RecordBatch) -> bytes:
+    """Return a record batch of `COPY_SCHEMA` for the stored `rows`, which are not empty."""
+    text, last_block = format_call_rows(table, rows), rows["block_number"][-1].as_py()
     return bytes(pa.record_batch([[table.name], [text], [last_block]], COPY_SCHEMA).serialize())

@@ -16,7 +16,7 @@ from chainfill.query.errors import IncompleteRangeError, QueryError, ReorgError
 from chainfill.query.snapshots import ChainReader
 from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.directory import RETENTION_SECONDS
-from chainfill.query.views.engine_client import EngineClient
+from chainfill.query.views.engine_client import EngineClient, EngineTimeoutError
 from chainfill.query.views.maintained_view import Head, MaintainedView
 from chainfill.query.views.messages import ViewPlan
 from chainfill.runtime.fault_isolation import FaultBoundary
@@ -120,7 +120,8 @@ class ChainViews:
                 if self.errors.get(view.name) != str(error) and not isinstance(error, IncompleteRangeError):
                     logger.warning("View %s is not up to date: %s", view.name, error)
                 self.errors[view.name] = str(error)
-                await asyncio.sleep(max(POLL_SECONDS, RETRY_FACTOR * (time.monotonic() - start_time)))
+                work_seconds = 0 if isinstance(error, EngineTimeoutError) else time.monotonic() - start_time
+                await asyncio.sleep(max(POLL_SECONDS, RETRY_FACTOR * work_seconds))
             while self._is_idle(view) and time.monotonic() < start_time + IDLE_UPDATE_SECONDS:
                 await asyncio.sleep(POLL_SECONDS)
             if replica.state.sequence == sequence:

@@ -5,7 +5,7 @@ import fcntl
 import os
 import time
 from collections.abc import AsyncIterator, Collection, Iterable
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,6 +16,7 @@ RETENTION_SECONDS = 30.0
 """A layer that is not in the newest stack is kept this long after its last use."""
 TEMPORARY_FILE_SECONDS = 900.0
 MIN_LOCK_POLL_SECONDS = 0.002
+MAX_LOCK_POLL_SECONDS = 0.05
 LOCK_POLL_SHARE = 0.05
 """Of the time waited so far."""
 
@@ -66,7 +67,18 @@ async def hold_lock(path: Path, timeout: float) -> AsyncIterator[bool]:
     with path.open("ab") as file:
         start_time = time.monotonic()
         while not (is_held := _try_lock(file.fileno())) and time.monotonic() < start_time + timeout:
-            await asyncio.sleep(max(MIN_LOCK_POLL_SECONDS, LOCK_POLL_SHARE * (time.monotonic() - start_time)))
+            seconds = LOCK_POLL_SHARE * (time.monotonic() - start_time)
+            await asyncio.sleep(min(max(MIN_LOCK_POLL_SECONDS, seconds), MAX_LOCK_POLL_SECONDS))
+        yield is_held
+
+
+@asynccontextmanager
+async def hold_lock_in_turn(path: Path, timeout: float) -> AsyncIterator[bool]:
+    """`hold_lock` with a turnstile, so that a process which releases it cannot overtake one that waits."""
+    async with AsyncExitStack() as stack:
+        deadline = time.monotonic() + timeout
+        async with hold_lock(path.with_suffix(".turnstile"), timeout):
+            is_held = await stack.enter_async_context(hold_lock(path, deadline - time.monotonic()))
         yield is_held
 
 

@@ -2,22 +2,24 @@
 
 import asyncio
 import socket
+import time
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AbstractAsyncContextManager, aclosing, closing
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.errors import InvalidRequestError
+from chainfill.query.errors import InvalidRequestError, UnavailableError
 from chainfill.query.readers.frames import Buffer
 from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql import messages
 from chainfill.query.sql.direct_scans import read_direct_scan
 from chainfill.query.sql.partitions import PartitionStream
-from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
+from chainfill.query.sql.sandbox.connection import START_TIMEOUT_SECONDS, SandboxConnection, connect_sandbox
 from chainfill.query.sql.scans import stream_scan
 from chainfill.query.sql.tables import Table
 from chainfill.query.sql.tasks import SchemaTask
@@ -26,6 +28,8 @@ from chainfill.query.views.layer_output import LayerOutput
 from chainfill.query.views.layers import Layer, LayerWriter
 from chainfill.query.views.messages import (
     MAX_FILTERED_BUILDS,
+    MAX_RECENT_BUILDS,
+    VIEW_TIMEOUT_SECONDS,
     EngineCall,
     LayerRequest,
     LayerResult,
@@ -38,15 +42,25 @@ from chainfill.query.views.messages import (
 )
 from chainfill.query.views.stacks import get_stack_end
 from chainfill.runtime.fairness.accounts import run_in_thread
+from chainfill.runtime.fairness.fair_queue import FairQueue
 
 PRIORITY_CPU_SECONDS = 1.0
+MIN_SILENCE_SECONDS = 10.0
+"""An engine that does not answer for this long in a plan or a small build is replaced. The timeout doubles
+when it expires, and then follows the duration of the requests."""
 MAX_CONCURRENT_SCANS = 6
 MAX_SMALL_BUILD_EVENTS = 100_000
 MAX_INLINE_KEYS = 32
 MAX_INLINE_OUTPUT_BYTES = 16 << 10
 """Handing less to a thread takes longer than processing it."""
 
+Result = TypeVar("Result")
+
 _message_decoder = msgspec.msgpack.Decoder(EngineCall | messages.Failure | ViewPlan | LayerResult)
+
+
+class EngineTimeoutError(UnavailableError):
+    """An engine was paused or hung. The next request gets another one."""
 
 
 class EngineClient:
@@ -59,7 +73,10 @@ class EngineClient:
         readers: ReaderClient,
         scanner: Scanner,
     ) -> None:
-        self.filtered_builds = asyncio.Semaphore(MAX_FILTERED_BUILDS)
+        self.filtered_builds = FairQueue(MAX_FILTERED_BUILDS, limits.timeout_seconds)
+        self.recent_builds = FairQueue(MAX_RECENT_BUILDS, limits.timeout_seconds)
+        self.history_builds = FairQueue(1, limits.timeout_seconds)
+        self._silence_seconds = MIN_SILENCE_SECONDS
         self._connect = connect
         self._limits = limits
         self._readers = readers
@@ -137,18 +154,38 @@ class EngineClient:
         request: PlanRequest | LayerRequest,
         answer_call: Callable[[EngineCall], Awaitable[Sequence[Buffer]]] | None,
     ) -> ViewPlan | LayerResult:
-        async with self.open_connection() as connection:
-            await connection.send_frame(msgspec.msgpack.encode(request))
+        is_large = isinstance(request, LayerRequest) and not request.is_small
+        seconds = VIEW_TIMEOUT_SECONDS if is_large else self._silence_seconds
+        start_time = time.monotonic()
+        async with AsyncExitStack() as stack:
+            # A plan may be the first request, for which the engines' parent loads DuckDB.
+            connection = await self._wait_for_engine(
+                stack.enter_async_context(self.open_connection()),
+                START_TIMEOUT_SECONDS if isinstance(request, PlanRequest) else seconds,
+            )
+            frame: Sequence[Buffer] = [msgspec.msgpack.encode(request)]
             while True:
-                match message := _message_decoder.decode(await connection.receive_frame()):
+                await self._wait_for_engine(connection.send_frame(*frame), seconds)
+                reply = await self._wait_for_engine(connection.receive_frame(), seconds)
+                match message := _message_decoder.decode(reply):
                     case LayerResult(output_error=str(output_error)):
                         raise OutputError(output_error)
                     case ViewPlan() | LayerResult():
+                        if not is_large:
+                            self._silence_seconds = MIN_SILENCE_SECONDS + 2 * (time.monotonic() - start_time)
                         return message
                     case messages.Failure():
                         raise InvalidRequestError(message.message)
                 assert answer_call is not None
-                await connection.send_frame(*await answer_call(message))
+                frame = await answer_call(message)
+
+    async def _wait_for_engine(self, step: Awaitable[Result], seconds: float) -> Result:
+        try:
+            async with asyncio.timeout(seconds):
+                return await step
+        except TimeoutError:
+            self._silence_seconds = min(2 * seconds, VIEW_TIMEOUT_SECONDS)
+            raise EngineTimeoutError(f"The view's engine has not answered for {seconds:g} seconds.") from None
 
 
 def _limit_blocks(scan: messages.Scan, first_block: int) -> messages.Scan:

@@ -31,13 +31,16 @@ from chainfill.query.positions import ScanRange, get_block_end
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
 from chainfill.query.views.definitions import View
-from chainfill.query.views.directory import LayerDirectory, hold_lock
+from chainfill.query.views.directory import LayerDirectory, hold_lock, hold_lock_in_turn
 from chainfill.query.views.engine_client import EngineClient
 from chainfill.query.views.layer_output import read_schema
 from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
 from chainfill.query.views.messages import BLOCK_COLUMN, OutputError, ViewPlan
 from chainfill.query.views.stack_reads import scan_rows
 from chainfill.query.views.stacks import choose_stack, get_stack_end, plan_merges
+from chainfill.runtime.fairness.accounts import SharedWorkAccount, current_account, get_ticket
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.runtime.printable import escape_unprintable, shorten_text
 
 LAYER_FORMAT = 1
@@ -46,6 +49,8 @@ LARGE_BUILD_ROWS = 500_000
 """Stored events. To bound its memory, a node runs one such build for a head and one for history."""
 SMALL_LOCK_SECONDS = 2.0
 LARGE_LOCK_SECONDS = 600.0
+SMALL_LOCK_COUNT = 16
+"""Builds for different blocks below the head rarely share a lock."""
 MIN_RETRY_SECONDS = 1.0
 RETRY_FACTOR = 4
 """A build that its SQL has made fail is not repeated for this many times its duration."""
@@ -62,7 +67,7 @@ Stack = tuple[Layer, ...]
 
 
 class Lane(StrEnum):
-    """A build waits only for those of its own lane."""
+    """A build waits only for those of its own lane. All but the head's are shared fairly among clients."""
 
     HEAD = "head"
     RECENT = "recent"
@@ -125,7 +130,8 @@ class MaintainedView:
         self._cached_snapshot: Snapshot | None = None
         self._cached_stacks: dict[int, Stack] = {}
         self._filtered_read_counts: Counter[int] = Counter()
-        self._builds: dict[Lane, _Build] = {}
+        self._builds: dict[int | None, _Build] = {}
+        """Those that are running, by their last block, or None for that of the head."""
         self._failure: _Failure | None = None
 
     def get_cached_stack(self, snapshot: Snapshot, last_block: int) -> Stack | None:
@@ -133,7 +139,7 @@ class MaintainedView:
 
     def find_previous_head(self) -> Head | None:
         """Return it only while readers would otherwise pile up behind the update for a new block."""
-        build = self._builds.get(Lane.HEAD)
+        build = self._builds.get(None)
         if build is None or build.waiter_count < MAX_HEAD_WAITERS or self.head is None:
             return None
         is_recent = time.monotonic() < build.start_time + MAX_HEAD_LAG_SECONDS
@@ -149,7 +155,8 @@ class MaintainedView:
         """Return the layers that have the view through `last_block`, which is at most the watermark.
 
         With `values`, they may be right only for the groups that have one of those in each named column.
-        Raises `ReorgError` if those events of `snapshot` have changed, and the errors of a scan.
+        Raises `ReorgError` if those events of `snapshot` have changed, `UnavailableError` if the client's
+        build would wait too long, and the errors of a scan.
         """
         while (stack := self.get_cached_stack(snapshot, last_block)) is None:
             if change := self._find_change(self._create_cursor(snapshot, last_block), snapshot.definition):
@@ -262,13 +269,16 @@ class MaintainedView:
     ) -> Layer:
         """Return a layer that has only those groups. No other read gets it, since it has no plan's digest."""
         footer = Footer("", get_stack_end(stack) + 1, self._create_cursor(snapshot, last_block))
-        async with self._engine.filtered_builds:
+        client = await _take_slot(self._engine.filtered_builds)
+        try:
             plan = await self._engine.plan_view(self.view, key_values)
             with self._report_disk_errors():
                 with write_layer(self._directory.path, footer) as writer:
                     await self._engine.write_layer(self.view, plan, snapshot, stack, last_block, writer)
                 layer = Layer(writer.path, self._directory.schema)
                 writer.path.unlink()
+        finally:
+            self._engine.filtered_builds.release_slot(client)
         return layer
 
     @contextmanager
@@ -278,13 +288,42 @@ class MaintainedView:
         except OSError as error:
             raise UnavailableError(f"View {self.view.name} cannot be stored: {error.strerror}.") from error
 
+    def _start_build(self, lane: Lane, snapshot: Snapshot, base_block: int, last_block: int) -> _Build:
+        """No client is charged for the head's. No build uses a process that has run a client's SQL."""
+        key, context = None if lane is Lane.HEAD else last_block, contextvars.Context()
+        if lane is not Lane.HEAD and (account := current_account.get()) is not None:
+            context = contextvars.copy_context()
+            context.run(current_account.set, SharedWorkAccount("", account))
+
+        def remove_build(task: asyncio.Task[None]) -> None:
+            if self._builds.get(key) is build:
+                del self._builds[key]
+            if not task.cancelled():
+                task.exception()  # It may have no waiter left.
+
+        task = asyncio.create_task(self._build_layers(lane, snapshot, last_block), context=context)
+        task.add_done_callback(remove_build)
+        build = self._builds[key] = _Build(snapshot, last_block, base_block, task)
+        return build
+
+    async def _find_or_start_build(
+        self, lane: Lane, snapshot: Snapshot, base_block: int, last_block: int
+    ) -> _Build:
+        if lane is Lane.HEAD:
+            return self._builds.get(None) or self._start_build(lane, snapshot, base_block, last_block)
+        if last_block not in self._builds:
+            queue = self._engine.recent_builds if lane is Lane.RECENT else self._engine.history_builds
+            client = await _take_slot(queue)
+            if last_block in self._builds:
+                queue.release_slot(client)
+            else:
+                build = self._start_build(lane, snapshot, base_block, last_block)
+                build.task.add_done_callback(lambda _: queue.release_slot(client))
+        return self._builds[last_block]
+
     async def _wait_for_build(self, lane: Lane, snapshot: Snapshot, base_block: int, last_block: int) -> None:
-        """The build may be one for another block. That of the head outlasts its waiters."""
-        if (build := self._builds.get(lane)) is None or build.task.done():
-            context = contextvars.Context() if lane is Lane.HEAD else None  # No client is charged for it.
-            task = asyncio.create_task(self._build_layers(lane, snapshot, last_block), context=context)
-            task.add_done_callback(lambda _: task.cancelled() or task.exception())
-            build = self._builds[lane] = _Build(snapshot, last_block, base_block, task)
+        """That of the head may be one for another block, and outlasts its waiters."""
+        build = await self._find_or_start_build(lane, snapshot, base_block, last_block)
         build.waiter_count += 1
         try:
             await asyncio.wait([build.task])
@@ -306,9 +345,10 @@ class MaintainedView:
             async with AsyncExitStack() as locks:
                 locks.enter_context(self._report_disk_errors())
                 if is_large := _is_large(snapshot, find_stack(), last_block):
-                    lock = hold_lock(self._lock_directory / f"{lane}.lock", LARGE_LOCK_SECONDS)
+                    lock = hold_lock_in_turn(self._lock_directory / f"{lane}.lock", LARGE_LOCK_SECONDS)
                 else:
-                    lock = hold_lock(self._directory.path / f"{lane}.lock", SMALL_LOCK_SECONDS)
+                    index = "" if lane is Lane.HEAD else last_block % SMALL_LOCK_COUNT
+                    lock = hold_lock(self._directory.path / f"{lane}{index}.lock", SMALL_LOCK_SECONDS)
                 await locks.enter_async_context(lock)
                 cursor, stack = self._create_cursor(snapshot, last_block), find_stack()
                 if get_stack_end(stack) == last_block or self._find_change(cursor, snapshot.definition):
@@ -349,6 +389,15 @@ class MaintainedView:
         with write_layer(self._directory.path, footer) as writer:
             for batch in scan_rows(layers):
                 writer.append_rows(batch)
+
+
+async def _take_slot(queue: FairQueue) -> str:
+    """Return the argument for `release_slot`."""
+    try:
+        await queue.take_slot(ticket := get_ticket())
+    except OverloadedError as error:
+        raise UnavailableError("Too many reads of views are waiting for blocks below the head.") from error
+    return ticket.client
 
 
 def _applies_to_block(error: BaseException, failed_block: int, last_block: int) -> bool:

@@ -6,9 +6,10 @@ exponential moving average. Every queue serves the lowest load first and rejects
 
 import asyncio
 import time
-from collections.abc import Callable
+import types
+from collections.abc import Callable, Coroutine, Generator
 from contextvars import ContextVar
-from typing import TypeVar, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple
 
 from msgspec import Struct
 
@@ -57,6 +58,18 @@ class Account:
         self.load += compute_cost(cpu_seconds, byte_count) / LOAD_WINDOW_SECONDS
 
 
+class SharedWorkAccount(Account):
+    """Work whose result serves all clients. It has its own name, and `payer` has the load and the cost."""
+
+    def __init__(self, name: str, payer: Account) -> None:
+        super().__init__(name, payer.load, payer.total_cpu_seconds)
+        self._payer = payer
+
+    def charge(self, cpu_seconds: float, byte_count: int = 0) -> None:
+        self._payer.charge(cpu_seconds, byte_count)
+        self.cpu_seconds, self.load = self.cpu_seconds + cpu_seconds, self._payer.load
+
+
 current_account: ContextVar[Account | None] = ContextVar("current_account", default=None)
 """Set by `CpuScheduler.run`. None in background work, which nobody is charged for."""
 
@@ -82,6 +95,35 @@ def start_next_message() -> None:
     """Schedule the rest of the current request as a new one, so that a stream's age does not demote it."""
     if (account := current_account.get()) is not None:
         account.cpu_seconds = 0.0
+
+
+@types.coroutine
+def _time_steps(coroutine: Coroutine[Any, Any, Result]) -> Generator[Any, None, Result]:
+    error: BaseException | None = None
+    while True:
+        start_time = time.thread_time()
+        try:
+            awaited = coroutine.send(None) if error is None else coroutine.throw(error)
+        except StopIteration as stop:
+            return stop.value  # type: ignore[no-any-return]
+        finally:
+            error = None
+            charge_cpu(time.thread_time() - start_time)
+        try:
+            yield awaited
+        except (Exception, asyncio.CancelledError) as raised:
+            error = raised
+
+
+def create_charged_task(coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+    """Start a subtask whose steps are charged to the current request. `CpuScheduler` does not time those."""
+
+    async def run_timed() -> Result:
+        return await _time_steps(coroutine)
+
+    task = asyncio.create_task(run_timed())
+    task.add_done_callback(lambda _: coroutine.close())  # It may be cancelled before its first step.
+    return task
 
 
 async def run_in_thread(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:

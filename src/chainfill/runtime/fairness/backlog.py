@@ -82,11 +82,16 @@ class Backlog(Generic[Item]):
                 oldest, arrival_limit = head, head.arrival_time
         return oldest
 
-    def is_full(self, level: int, now: float) -> bool:
+    def get_weight(self, level: int) -> int:
+        """Return that of the entries at or below `level`."""
         total_weight = 0
         for other_level, weight in self._level_weights.items():
             if other_level <= level:
                 total_weight += weight
+        return total_weight
+
+    def is_full(self, level: int, now: float) -> bool:
+        total_weight = self.get_weight(level)
         if total_weight < MIN_OVERLOAD_WEIGHT or now - self._busy_times[level] < BURST_SECONDS:
             return total_weight >= MAX_BURST_WEIGHT
         return (

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import Counter
 from collections.abc import AsyncIterator
@@ -9,6 +10,8 @@ from collections.abc import AsyncIterator
 from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
+
+INTERVAL_SAMPLE_WEIGHT = 0.2
 
 _Waiter = tuple[str, asyncio.Future[None]]
 
@@ -34,6 +37,9 @@ class FairQueue:
         self._backlog: Backlog[_Waiter] = Backlog()
         self._running_counts: Counter[str] = Counter()
         self.running_count = 0
+        self._grant_interval = 0.0
+        """The moving average of the seconds between grants while entries wait."""
+        self._grant_time = -math.inf
 
     @property
     def waiting_count(self) -> int:
@@ -45,6 +51,8 @@ class FairQueue:
             return False
         level, now = get_level(ticket.load), time.monotonic()
         is_delayed = self._backlog.find_overdue(now - self._max_delay / 2, level) is not None
+        if now - self._grant_time < self._max_delay:
+            is_delayed |= self._backlog.get_weight(level) * self._grant_interval > self._max_delay / 2
         return is_delayed or self._backlog.is_full(level, now)
 
     @contextlib.asynccontextmanager
@@ -102,3 +110,12 @@ class FairQueue:
             self._backlog.remove(entry)
             self._take_slot(client)
             grant.set_result(None)
+            self._record_grant(entry.arrival_time)
+
+    def _record_grant(self, arrival_time: float) -> None:
+        now = time.monotonic()
+        interval = now - max(self._grant_time, arrival_time)
+        is_outdated = now - self._grant_time > (self._max_delay or 0)
+        weight = 1.0 if is_outdated else INTERVAL_SAMPLE_WEIGHT
+        self._grant_interval += weight * (interval - self._grant_interval)
+        self._grant_time = now
