@@ -1,11 +1,13 @@
 """A leader hands over only to a peer that is much faster, and a chain does not go round."""
 
 import math
+import random
 from types import SimpleNamespace
 
 import pytest
 
 from chainfill.coordinator.leadership.handover import HandoverPolicy, HeadFreshness, list_faster_peers
+from chainfill.coordinator.leadership.probes import MAX_PROBE_COUNT, PROBE_TIMEOUT_SECONDS
 from chainfill.metastore.backends.etcd.client import EtcdCallError
 from chainfill.metastore.backends.etcd.messages import StatusRequest
 from chainfill.metastore.manifest import ReportHead
@@ -16,7 +18,7 @@ from chainfill.supervisor.etcd_handover import (
     transfer_leadership,
 )
 
-FAST, SLOW, FAILED = (0.07, 0.06, 0.08), (0.5, 0.9, 0.4), (math.inf,) * 3
+FAST, SLOW, FAILED = (0.07, 0.06, 0.08) * 6, (0.5, 0.9, 0.4) * 6, (math.inf,) * 18
 
 
 @pytest.mark.parametrize(
@@ -24,17 +26,36 @@ FAST, SLOW, FAILED = (0.07, 0.06, 0.08), (0.5, 0.9, 0.4), (math.inf,) * 3
     [
         (SLOW, FAST, True),
         (FAILED, SLOW, True),
-        (SLOW, (0.07, 1.0, 0.08), True),
+        (SLOW[:11], FAST[:11], True),
+        (SLOW, (0.07, 1.0, 0.08, 0.07, 0.06, 0.06) * 3, True),
+        ((*SLOW[:5], 0.07) * 3, FAST, True),
         (FAST, FAST, False),
         (SLOW, SLOW, False),
         (FAILED, FAILED, False),
-        ((0.07, 1.2, 0.07), FAST, False),
+        ((0.07, 1.2, 0.07) * 6, FAST, False),
         (SLOW, FAST[:2], False),
-        (FAILED, (math.inf, 0.06, 0.06), False),
+        (FAILED, (math.inf, *FAST), False),
     ],
 )
 def test_comparison_of_probes(own, peer, is_faster):
     assert list_faster_peers(own, {"peer": peer}) == ["peer"] * is_faster
+
+
+@pytest.mark.parametrize("delayed_share", [0.1, 0.5, 0.75])
+def test_provider_that_delays_responses_at_random_causes_no_handover(delayed_share):
+    generator, policy = random.Random(1), HandoverPolicy()
+    policy.start_term("test-1", False, 0.0)
+    probes = {name: [] for name in ("leader", "a", "b")}
+    for step in range(50_000):
+        for seconds in probes.values():
+            if not policy.probed_chain:
+                seconds.clear()
+            elif len(seconds) < MAX_PROBE_COUNT:
+                seconds.append(PROBE_TIMEOUT_SECONDS if generator.random() < delayed_share else 0.01)
+        policy.update_policy(
+            {"test-1": 0.1}, probes["leader"], {name: probes[name] for name in "ab"}, 0.1, step / 4
+        )
+        assert not policy.handovers
 
 
 @pytest.mark.parametrize(

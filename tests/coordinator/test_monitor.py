@@ -24,13 +24,15 @@ def test_chain_that_waits_for_its_recheck_is_catching_up_and_not_stale(
     leader.name, leader.progress.saved_events.total, leader.scheduler.call_count = "test", 0, 0
     term = Mock(chain_key="test-1", chain=None, leader=leader)
     permits = Mock(reachability={"test": Mock(is_cut_off=lambda _: False)})
+    permits.list_limiters.return_value = []
     monkeypatch.setattr(monitor.Prober, "_probe_chain", AsyncMock())
-    leader_monitor, election = monitor.LeaderMonitor("a", {"test-1": term}, Mock(), permits, Mock()), Mock()
+    leader_monitor = monitor.LeaderMonitor("a", {"test-1": term}, Mock(), permits, Mock(), AsyncMock())
+    election = Mock()
     members = [Member(name, name, "url", 1) for name in "ab"]
 
     async def run_monitor():
         leader_monitor.start_term(term, False)
-        leader_monitor.set_view(ClusterView(members=members, renewal_time=float("inf")))
+        leader_monitor.set_view(ClusterView(members=members, lease_end_time=float("inf")))
         task = asyncio.create_task(leader_monitor.run(election))
         await asyncio.sleep(6)
         assert not task.done()
@@ -38,5 +40,5 @@ def test_chain_that_waits_for_its_recheck_is_catching_up_and_not_stale(
 
     virtual_loop.run_until_complete(run_monitor())
 
-    assert (election.status.probed_chain == "test-1") == is_compared
+    assert (election.status.probe_request is not None) == is_compared
     assert election.status.backfilling_chains == {"test-1"}

@@ -48,6 +48,12 @@ class MemoryStore(MetadataStore):
         self.items.update(puts)
         return True
 
+    async def transact_and_read(self, conditions, puts, prefix):
+        """One round trip, as with etcd."""
+        if not await self.transact(conditions, puts):
+            return None
+        return sorted(item for item in self.items.items() if item[0].startswith(prefix))
+
     async def _follow_key(self, key):
         while True:
             yield await self.get(key)
@@ -175,7 +181,45 @@ def test_store_that_suddenly_becomes_slow_restarts_no_chain(cluster, latency):
     states = cluster.sample_states(cluster.list_granting_names, 60)
 
     assert not cluster.elections[name].has_lapsed_since(lapse_count)
-    assert [name] in states[len(states) // 2 :]
+    assert states.count([]) * STEP_SECONDS < 3
+    assert states[round(6 / STEP_SECONDS) :] == [[name]] * round(54 / STEP_SECONDS)
+
+
+def test_leader_has_a_lease_throughout_with_round_trips_of_almost_4_seconds(cluster):
+    [name] = cluster.list_granting_names()
+    for store in cluster.stores.values():
+        store.latency = 3.8
+    cluster.loop.run_for(20)
+
+    assert all(state == [name] for state in cluster.sample_states(cluster.list_granting_names, 60))
+    assert not cluster.views[name][-1].has_lapsed
+
+
+@pytest.mark.parametrize(("interval_seconds", "is_lapse"), [(0.3, True), (10, False)])
+def test_short_times_without_a_lease_add_up_unless_they_are_far_apart(cluster, interval_seconds, is_lapse):
+    [name] = cluster.list_granting_names()
+    lapse_count = cluster.views[name][-1].lapse_count
+    for _ in range(5):
+        for is_reachable, seconds in (False, 2.5), (True, interval_seconds):
+            for store in cluster.stores.values():
+                store.is_reachable = is_reachable
+            cluster.loop.run_for(seconds)
+
+    assert cluster.elections[name].has_lapsed_since(lapse_count) == is_lapse
+
+
+def test_store_that_hangs_causes_a_lapse_3_seconds_after_the_lease_and_moves_nothing(cluster, monkeypatch):
+    [assignment], has_resumed = cluster.list_assignments(), asyncio.Event()
+    view, election = cluster.views[assignment.name][-1], cluster.elections[assignment.name]
+    with monkeypatch.context() as patch:
+        patch.setattr(MemoryStore, "_send_request", lambda _: has_resumed.wait())
+        cluster.loop.run_for(4.8)
+        assert election.has_lapsed_since(view.lapse_count)
+        cluster.loop.run_for(20)
+    has_resumed.set()
+
+    assert all(state == [assignment] for state in cluster.sample_states(cluster.list_assignments, 10))
+    assert cluster.list_granting_names() == [assignment.name]
 
 
 def test_store_that_becomes_slow_for_the_leader_alone_moves_nothing(cluster):
@@ -198,15 +242,15 @@ def test_coordinators_of_one_node_do_not_take_the_store_from_each_other(virtual_
         assert len({view.release_fence for views in cluster.views.values() for view in views} - {b""}) == 1
 
 
-def test_only_the_head_gets_permits_between_the_end_of_a_lease_and_its_renewal(virtual_loop):
+@pytest.mark.parametrize("priority", [HEAD_PRIORITY, 0])
+def test_no_permit_is_granted_between_the_end_of_a_lease_and_its_renewal(virtual_loop, priority):
     async def check_permits():
         permits = LocalPermitSource(parse_config(CONFIG, Path()).chains)
         start_time = permits.read_lease_clock()
         permits.renew_lease(time.monotonic() + 1)
         await permits.acquire(PermitRequest("test", HEAD_PRIORITY, 1, 0))
         await asyncio.sleep(2)
-        request = asyncio.create_task(permits.acquire(PermitRequest("test", 0, 1, 0)))
-        await asyncio.wait_for(permits.acquire(PermitRequest("test", HEAD_PRIORITY, 1, 0)), 0.1)
+        request = asyncio.create_task(permits.acquire(PermitRequest("test", priority, 1, 0)))
         await asyncio.sleep(60)
         assert not request.done()
 

@@ -6,7 +6,6 @@ import signal
 import sqlite3
 import time
 
-from chainfill.coordinator.leadership.election import MAX_ROUND_SECONDS
 from chainfill.coordinator.leadership.placement import MAX_TAKEOVER_SECONDS
 from tests.harness.ground_truth import assert_matches_ground_truth
 
@@ -29,7 +28,7 @@ def test_leader_makes_no_call_without_a_lease_and_then_continues_its_term(testbe
     path = indexer.data_directory / "metadata" / "metadata.sqlite"
     with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection:
         connection.execute("BEGIN IMMEDIATE")
-        time.sleep(MAX_ROUND_SECONDS + CALL_SECONDS)
+        time.sleep(MAX_TAKEOVER_SECONDS + CALL_SECONDS)
         call_count = chain.get("counters")["calls"]
         time.sleep(5)
         assert chain.get("counters")["calls"] == call_count

@@ -363,7 +363,6 @@ async def test_write_is_not_confirmed_by_copies_in_one_of_three_zones(cluster, m
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="No node stands in for a target that hangs")
 async def test_write_to_a_hanging_zone_moves_to_one_whose_status_had_failed(cluster, monkeypatch):
     await cluster.start_node("d", "east")
     await cluster.start_node("e", "west")
@@ -382,7 +381,17 @@ async def test_write_to_a_hanging_zone_moves_to_one_whose_status_had_failed(clus
     monkeypatch.setattr(client, "get_status", fail_in_the_east)
     monkeypatch.setattr(client, "write_copy", hang_in_the_west)
     async with asyncio.timeout(4):
-        await cluster.commit_objects(1)
+        (blob,) = await cluster.commit_objects(1)
+    assert "d" in cluster.list_holders(blob.key)
+
+
+async def test_access_check_needs_the_nodes_of_a_write_and_writes_nothing(cluster):
+    await cluster.stop_node("c")
+    await cluster.objects.check_access()
+    assert await cluster.objects.list_keys("chain") == []
+    await cluster.stop_node("b")
+    with pytest.raises(ObjectStoreError, match="1 of 2 required"):
+        await cluster.objects.check_access()
 
 
 async def test_deposed_leader_cannot_delete_a_copy_that_has_become_needed(cluster):

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import logging
 from collections import Counter
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from itertools import groupby
 from operator import attrgetter
 
@@ -24,13 +25,25 @@ from chainfill.rpc.errors import RpcError
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.record_builder import create_id
 
+logger = logging.getLogger(__name__)
+
 MAX_TASK_TRANSACTIONS = 2048
+SILENCE_INTERVAL_SECONDS = 5.0
+MAX_SILENT_INTERVAL_COUNT = 24
+"""After these without a result, the leader makes the calls itself. One without spare rate does not count."""
 MAX_LOCAL_CALLS = 32
 """The leader makes this few itself, which is one round trip less for a new block."""
 
 
+class _SilentWorkerError(Exception):
+    """The worker sends heartbeats, but nothing about its task."""
+
+
 class CallDelegator:
-    def __init__(self, chain_key: str, client: ChainClient) -> None:
+    def __init__(
+        self, chain_key: str, client: ChainClient, has_spare_rate: Callable[[], bool] = lambda: True
+    ) -> None:
+        self._has_spare_rate = has_spare_rate
         self.workers: ChainWorkers | None = None
         self._chain_key = chain_key
         self._client = client
@@ -42,17 +55,21 @@ class CallDelegator:
         self, call: CallDefinition, requests: Sequence[CallRequest], priority: int
     ) -> AsyncGenerator[list[CallOutput]]:
         """Like `CallExecutor.execute_calls`. Another worker continues where one has left."""
+        has_timed_out = False
         while requests:
-            if len(requests) > MAX_LOCAL_CALLS and (session := self._choose_session()):
+            if len(requests) > MAX_LOCAL_CALLS and not has_timed_out and (session := self._choose_session()):
                 message = ExecuteCalls(self._chain_key, create_id(), call, list(requests), priority)
                 runs = self._run_task(session, message, len(requests))
             else:
                 runs = self._executors.get_executor(call).execute_calls(self._client, requests, priority)
             answered_count = 0
-            async with contextlib.aclosing(runs):
-                async for outputs in runs:
-                    answered_count += len(outputs)
-                    yield outputs
+            try:
+                async with contextlib.aclosing(runs):
+                    async for outputs in runs:
+                        answered_count += len(outputs)
+                        yield outputs
+            except _SilentWorkerError:
+                has_timed_out = True
             requests = requests[answered_count:]
 
     async def complete_transactions(
@@ -72,7 +89,11 @@ class CallDelegator:
         is_small = transactions[0].block_number == transactions[-1].block_number
         while not is_small and len(transactions) > MAX_LOCAL_CALLS and (session := self._choose_session()):
             message = FetchTransactions(self._chain_key, create_id(), tuple(fields), transactions, priority)
-            for output in [item async for run in self._run_task(session, message, 1) for item in run]:
+            try:
+                outputs = [item async for run in self._run_task(session, message, 1) for item in run]
+            except _SilentWorkerError:
+                break
+            for output in outputs:
                 assert isinstance(output, bytes)
                 result = msgspec.msgpack.decode(output, type=FetchedTransactions)
                 for transaction, values in zip(transactions, result.values, strict=True):
@@ -103,6 +124,18 @@ class CallDelegator:
         session = workers.find_session(lambda item: task_counts[item] <= mean_count)
         return session or workers.find_session(lambda _: True)
 
+    async def _receive_outputs(
+        self, session: WorkerSession, messages: asyncio.Queue[CallOutputs | None]
+    ) -> CallOutputs | None:
+        silent_count = 0
+        while silent_count < MAX_SILENT_INTERVAL_COUNT:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SILENCE_INTERVAL_SECONDS):
+                    return await messages.get()
+            silent_count += self._has_spare_rate()
+        logger.warning("Worker %s returns no results of calls for chain %s", session.name, self._chain_key)
+        raise _SilentWorkerError
+
     async def _run_task(
         self, session: WorkerSession, request: ExecuteCalls | FetchTransactions, output_count: int
     ) -> AsyncGenerator[list[CallOutput]]:
@@ -113,7 +146,7 @@ class CallDelegator:
             session, lambda: session.channel.send(request) if task_id in self._tasks else None
         )
         try:
-            while remaining_count and (message := await messages.get()) is not None:
+            while remaining_count and (message := await self._receive_outputs(session, messages)) is not None:
                 if message.error is not None:
                     raise RpcError(message.error)
                 remaining_count -= len(message.outputs)

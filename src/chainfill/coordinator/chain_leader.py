@@ -178,7 +178,9 @@ class ChainLeader:
             self._head.network_guard.call_when_verified,
             self.has_backlog,
         )
-        self.calls = CallDelegator(replica.chain_key, self._client)
+        self.calls = CallDelegator(
+            replica.chain_key, self._client, partial(permits.has_spare_rate, self.name)
+        )
         self.derived = DerivedDriver(
             replica,
             self.committer,

@@ -18,11 +18,11 @@ from chainfill.coordinator.election_thread import ElectionThread, start_election
 from chainfill.coordinator.leadership.account_shares import (
     apply_account_rates,
     group_chains,
-    list_divided_accounts,
 )
 from chainfill.coordinator.leadership.election import ClusterView, Election
 from chainfill.coordinator.leadership.monitor import LeaderMonitor
 from chainfill.coordinator.progress.publisher import ProgressPublisher
+from chainfill.coordinator.role_tasks import RoleTasks
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.coordinator.term import LeaderResources, Term
 from chainfill.metastore.active_config import ActiveConfig
@@ -99,14 +99,14 @@ class Coordinator:
         self._chains: dict[str, ChainConfig] = {}
         """Of `_config`, by chain key."""
         self._log_names: set[str] = set()
-        self._roles: dict[str, tuple[_Role, asyncio.Task[None]]] = {}
+        self._roles: RoleTasks[_Role] | None = None
         self._terms: dict[str, Term] = {}
-        """Both by chain key."""
+        """By chain key."""
         self._has_changes = asyncio.Event()
         self._is_store_upgraded = False
         self._connection_count = 0
         """Opened by workers since the last garbage collection."""
-        self._monitor = LeaderMonitor(settings.name, self._terms, self._cache, permits, transport)
+        self._monitor = LeaderMonitor(settings.name, self._terms, self._cache, permits, transport, objects)
         self._publisher = ProgressPublisher(settings, store, self._terms, self._cache, self._dispatcher)
         self._resources = LeaderResources(
             settings.node,
@@ -137,6 +137,7 @@ class Coordinator:
             election = Election(Member(settings.name, settings.node, url, self._incarnation), self._set_view)
             self._update_chains(election)
             async with asyncio.TaskGroup() as group:
+                self._roles = roles = RoleTasks[_Role](group, self._has_changes.set)
                 group.create_task(thread.run_election(election))
                 group.create_task(self._dispatcher.run())
                 group.create_task(self._monitor.run(election))
@@ -147,7 +148,7 @@ class Coordinator:
                 self._has_changes.set()
                 while await self._has_changes.wait():
                     self._has_changes.clear()
-                    await self._update_roles(election, group)
+                    await self._update_roles(election, roles)
         finally:
             await runner.cleanup()
 
@@ -187,6 +188,8 @@ class Coordinator:
         get_version = attrgetter("release_fence", "table.revision", "has_lapsed", "lapse_count")
         if get_version(view) != get_version(previous):
             self._has_changes.set()
+            if self._roles is not None:  # At once, since the new lease does not cover a chain that has moved.
+                self._roles.stop_outdated_tasks(self._decide_roles())
 
     def _update_dispatcher_state(self) -> None:
         self._dispatcher.set_state(CoordinatorState(self._view.table.revision, self._active.digest))
@@ -221,22 +224,18 @@ class Coordinator:
                 )
         return roles
 
-    async def _update_roles(self, election: Election, group: asyncio.TaskGroup) -> None:
+    async def _update_roles(self, election: Election, tasks: RoleTasks[_Role]) -> None:
         self._update_chains(election)
         assignments = (item for key, item in self._view.table.chains.items() if key in self._chains)
         self._dispatcher.leader_count = len({item.name for item in assignments}) or 1
-        roles = self._decide_roles()
-        outdated = [key for key, (role, task) in self._roles.items() if roles.get(key) != role or task.done()]
-        if tasks := [self._roles.pop(key)[1] for key in outdated]:
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
-        added = {key: role for key, role in roles.items() if key not in self._roles}
+        tasks.stop_outdated_tasks(roles := self._decide_roles())
+        added = tasks.list_missing_roles(roles)
         if any(role.assignment for role in added.values()) and not await self._prepare_terms():
             self._has_changes.set()
             return
-        for key, role in added.items():
-            self._roles[key] = role, group.create_task(self._create_role(key, role, election))
+        for key, role in tasks.list_missing_roles(self._decide_roles()).items():
+            if added.get(key) == role:
+                tasks.start_task(key, role, self._create_role(key, role, election))
 
     async def _prepare_terms(self) -> bool:
         """Return whether the config is current, so that no term starts with an earlier one than the last."""
@@ -267,16 +266,17 @@ class Coordinator:
         self._monitor.start_term(term, is_handover)
         self._publisher.start_term()
         try:
-            await self._monitor.wait_for_shares(list_divided_accounts(term.chain) if term.chain else ())
+            if term.chain is not None:
+                await self._monitor.wait_for_rates(term.chain)
             await term.run()
         except* NotLeaderError as errors:
             reason = get_first_error(errors)
         finally:
             del self._terms[key]
+            self._monitor.end_term(term)
             term.leadership.has_ended = True
             logger.info("Term %d has ended on chain %s%s", number, key, f": {reason}" if reason else "")
         await asyncio.sleep(RESTART_DELAY_SECONDS)
-        asyncio.get_running_loop().call_soon(self._has_changes.set)
 
 
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:

@@ -27,25 +27,38 @@ WATCH_SECONDS = 5.0
 MAX_POLL_BACKOFF_SECONDS = 16
 
 
+class ProbeRequest(Struct, frozen=True):
+    """A chain has no fresh head, so these members time the same calls to its endpoints."""
+
+    request_id: int
+    chain_key: str
+    member_names: tuple[str, ...]
+    call_rate: int
+    """The calls a second that each of them may send to each endpoint."""
+
+
 class MemberStatus(Struct, frozen=True, omit_defaults=True):
     """What a coordinator's main loop measures. All mappings are by chain key, unless they say otherwise."""
 
     is_ready: bool = False
     """It has loaded the logs, so a takeover is quick."""
     is_impaired: bool = False
-    """It has recently been much slower than a peer."""
+    """It has recently been much slower than a peer, or cannot use the object store."""
     chain_loads: dict[str, float] = {}
     """The share of a core that each of its chains takes."""
-    probed_chain: str = ""
-    """One of its chains that has no fresh head. All members time the same calls to its endpoints."""
-    probe_seconds: dict[str, tuple[float, ...]] = {}
-    """The durations of its last probes. Infinite for a failed one."""
+    probe_request: ProbeRequest | None = None
+    probe_results: dict[int, tuple[float, ...]] = {}
+    """By request id, the durations of its probes. Infinite for a failed one."""
     handovers: dict[str, tuple[str, ...]] = {}
     """The names of the members that would do better."""
     account_demands: dict[str, float] = {}
     """By account, the share of its rate that this member's chains would use."""
     backfilling_chains: frozenset[str] = frozenset()
     """Also those that are catching up with their recheck or their head."""
+    storage_streak: int = 0
+    """The number of its last checks of the object store that have succeeded, or negated, failed."""
+    table_revision: int = 0
+    """It runs no term that this table has ended."""
 
 
 class Member(Struct, frozen=True):

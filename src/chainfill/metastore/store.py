@@ -121,6 +121,12 @@ class MetadataStore(ABC):
     async def get_prefix(self, prefix: str) -> list[tuple[str, bytes]]:
         return await self.get_range(*get_prefix_range(prefix))
 
+    async def transact_and_read(
+        self, conditions: Mapping[str, bytes | None], puts: Mapping[str, bytes], prefix: str
+    ) -> Items | None:
+        """Return None if `transact` fails, or else a later `get_prefix`. No key may need a checksum."""
+        return await self.get_prefix(prefix) if await self.transact(conditions, puts) else None
+
     async def check_store_id(self) -> None:
         """Raise unless all reads since the first call were answered by the same store."""
         self.compare_store_id(await self.get(STORE_ID_KEY))

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from chainfill.coordinator.leadership.account_shares import SHARES_KEY, ShareLedger
-from chainfill.coordinator.leadership.placement import ChainGroup, Placement
+from chainfill.coordinator.leadership.placement import MAX_TAKEOVER_SECONDS, ChainGroup, Placement
 from chainfill.metastore.batched_writes import MAX_KEY_COUNT
 from chainfill.metastore.coordinators import (
     MEMBER_PREFIX,
@@ -43,10 +43,13 @@ logger = logging.getLogger(__name__)
 MAX_BLOCKED_ROUNDS = 12
 """Rounds are counted and not timed, so that a pause of the whole process is no blockage."""
 RESIGN_TIMEOUT_SECONDS = 0.5
-MAX_ROUND_SECONDS = 10.0
-"""Without a lease the calls for the head go on, until a heartbeat fails or a round takes this long."""
 MAX_PAUSE_SECONDS = 3.0
-"""A leader takes time without calls for the silence of its endpoints, so a longer pause is a lapse."""
+"""A leader takes time without calls for the silence of its endpoints. So a longer pause of the process is
+a lapse, and so is a longer time without a lease, in total since it has last had one for this long."""
+HEARTBEATS_PER_LEASE = 3
+"""At least. While one is overdue, further ones are sent beside it."""
+LEASE_LATENCY_FACTOR = 4
+"""A heartbeat asks for this multiple of the last one's latency or of an overdue one's age, at least."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +76,10 @@ class ClusterView:
         return now - self.renewal_time > RENEWAL_TIMEOUT_SECONDS
 
 
+def _decode_members(items: dict[str, bytes]) -> list[Member]:
+    return [decode_member(value) for key, value in items.items() if key.startswith(MEMBER_PREFIX)]
+
+
 class Election:
     """`run` has its own thread. The main loop only replaces the public attributes."""
 
@@ -89,23 +96,55 @@ class Election:
         self._table_record: bytes | None = None
         self._has_responded = threading.Event()
         self._blocked_round_count = 0
-        self._tick_time = self._round_time = time.monotonic()
+        self._tick_time = self._suspension_time = time.monotonic()
+        self._suspended_seconds = 0.0
+        self._send_time = self._table_time = -math.inf
+        """Of the last heartbeat, and when the view's table has arrived."""
+        self._claim_end_time = -math.inf
+        """The end of the last lease that a heartbeat has asked for."""
+        self._overdue_time = math.inf
+        """When the heartbeat of the running round was sent, until its reply."""
 
     async def run(self, store: MetadataStore) -> None:
         """Run until cancelled."""
-        detector = asyncio.create_task(self._detect_lapses())
-        try:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._detect_lapses())
+            group.create_task(self._repeat_heartbeats(store, group))
             await self._run_rounds(store)
-        finally:
-            detector.cancel()
 
     async def _detect_lapses(self) -> None:
         while True:
             now = time.monotonic()
-            if now - self._tick_time > MAX_PAUSE_SECONDS or now - self._round_time > MAX_ROUND_SECONDS:
-                self._record_lapse("this process was paused, or the metadata store does not answer")
+            if now - self._tick_time > MAX_PAUSE_SECONDS:
+                self._record_lapse("this process was paused")
+            elif self._is_suspension_long(now):
+                self._record_lapse("the metadata store does not answer")
             self._tick_time = now
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    def _is_suspension_long(self, now: float) -> bool:
+        return self._measure_suspension(now) > MAX_PAUSE_SECONDS
+
+    def _measure_suspension(self, now: float) -> float:
+        """Return the seconds without a lease, as `MAX_PAUSE_SECONDS` counts them."""
+        end_time = max(self._view.lease_end_time, self._suspension_time)
+        is_recent = min(now, end_time) - self._suspension_time < MAX_PAUSE_SECONDS
+        return is_recent * self._suspended_seconds + max(0.0, now - end_time)
+
+    async def _repeat_heartbeats(self, store: MetadataStore, group: asyncio.TaskGroup) -> None:
+        """Keep the lease through a slow round. Only the rounds observe the peers, since they are serial."""
+
+        async def send_heartbeat(fence: bytes) -> None:
+            with contextlib.suppress(MetadataUnavailableError):
+                await self._send_heartbeat(store, fence)
+
+        while True:
+            due_time = self._send_time + self._member.lease_seconds / HEARTBEATS_PER_LEASE
+            if (delay := due_time - time.monotonic()) <= 0 and (fence := self._view.release_fence):
+                group.create_task(send_heartbeat(fence))
+            await asyncio.sleep(
+                delay if 0 < delay < HEARTBEAT_INTERVAL_SECONDS else HEARTBEAT_INTERVAL_SECONDS
+            )
 
     def _record_lapse(self, cause: str) -> None:
         if (view := self._view).release_fence and not view.has_lapsed:
@@ -117,7 +156,7 @@ class Election:
             try:
                 await self._run_round(store)
             except MetadataUnavailableError as error:
-                if self._view.is_outdated(time.monotonic()):
+                if self._view.is_outdated(now := time.monotonic()) and now >= self._view.lease_end_time:
                     self._record_lapse(str(error))
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             else:
@@ -147,32 +186,64 @@ class Election:
 
     async def _run_round(self, store: MetadataStore) -> None:
         fence = self._view.release_fence or await self._claim_store(store)
-        start_time = time.monotonic()
+        start_time = self._overdue_time = time.monotonic()
+        self._check_main_loop()
+        try:
+            items = await self._send_heartbeat(store, fence)
+        finally:
+            self._overdue_time = math.inf
+        if items is None:
+            return
+        members, now = _decode_members(items), time.monotonic()
+        self._placement.observe_members(members, now, now - start_time)
+        await self._update_table(store, fence, items)
+        await self._shares.update_shares(store, items.get(SHARES_KEY), members, self._publish_shares)
+
+    async def _send_heartbeat(self, store: MetadataStore, fence: bytes) -> dict[str, bytes] | None:
+        """Renew the lease, and return the items of the election. Return None if `fence` is outdated."""
+        start_time = self._send_time = time.monotonic()
         member = self._build_heartbeat(start_time)
         heartbeat = {MEMBER_PREFIX + member.name: msgspec.msgpack.encode(member)}
-        if not await store.transact({LEADER_KEY: fence}, heartbeat):
-            logger.warning("A coordinator of another release has been elected")
-            self._publish_view(ClusterView())
-            return
-        heartbeat_seconds = time.monotonic() - start_time
-        items = dict(await store.get_prefix(ELECTION_PREFIX))
-        members = [decode_member(value) for key, value in items.items() if key.startswith(MEMBER_PREFIX)]
-        self._placement.observe_members(members, time.monotonic(), heartbeat_seconds)
-        table = await self._update_table(store, fence, items)
-        self._round_time = time.monotonic()
+        reply = await store.transact_and_read({LEADER_KEY: fence}, heartbeat, ELECTION_PREFIX)
+        if reply is None:
+            if self._view.release_fence in (fence, b""):
+                logger.warning("A coordinator of another release has been elected")
+                self._table_record = None
+                self._publish_view(ClusterView())
+            return None
+        items, now = dict(reply), time.monotonic()
+        if start_time < self._view.renewal_time:
+            return items
+        if self._is_suspension_long(now):
+            self._record_lapse("the metadata store does not answer")
+        if now > self._view.lease_end_time:
+            is_restarted = self._view.has_lapsed or not self._view.release_fence
+            self._suspended_seconds = 0.0 if is_restarted else self._measure_suspension(now)
+            self._suspension_time = now
+        lease_end_time = start_time + member.lease_seconds
         self._publish_view(
-            ClusterView(
-                fence,
-                table,
-                members,
-                heartbeat_seconds,
-                self._view.account_shares,
-                start_time,
-                start_time + member.lease_seconds,
-                lapse_count=self._view.lapse_count,
+            dataclasses.replace(
+                self._view,
+                release_fence=fence,
+                table=self._accept_table(items.get(TABLE_KEY), start_time),
+                members=_decode_members(items),
+                heartbeat_seconds=now - start_time,
+                renewal_time=start_time,
+                lease_end_time=lease_end_time,
+                has_lapsed=self._view.has_lapsed and now >= lease_end_time,
             )
         )
-        await self._shares.update_shares(store, items.get(SHARES_KEY), members, self._publish_shares)
+        return items
+
+    def _accept_table(self, record: bytes | None, read_time: float) -> LeaderTable:
+        """Return the later one of the view's table and `record`, whose read has started at `read_time`."""
+        if record == self._table_record:
+            return self._view.table
+        table = decode_table(record)
+        if table.revision < self._view.table.revision and read_time < self._table_time:
+            return self._view.table
+        self._table_record, self._table_time = record, time.monotonic()
+        return table
 
     async def _claim_store(self, store: MetadataStore) -> bytes:
         """Return the leader record of this release. Wait while a leader of another release is running."""
@@ -195,27 +266,33 @@ class Election:
         finally:
             takeover.cancel()
 
-    def _build_heartbeat(self, now: float) -> Member:
+    def _check_main_loop(self) -> None:
         self._blocked_round_count = 0 if self._has_responded.is_set() else self._blocked_round_count + 1
         if self._blocked_round_count == MAX_BLOCKED_ROUNDS:
             logger.error("The event loop is blocked, so other coordinators may take over its chains")
         self._has_responded.clear()
         self._main_loop.call_soon_threadsafe(self._has_responded.set)
+
+    def _build_heartbeat(self, now: float) -> Member:
+        latency = max(now - self._overdue_time, self._view.heartbeat_seconds)
+        latency_seconds = min(LEASE_LATENCY_FACTOR * latency, MAX_TAKEOVER_SECONDS)
         self._member = replace(
             self._member,
             heartbeat_count=self._member.heartbeat_count + 1,
             is_blocked=self._blocked_round_count >= MAX_BLOCKED_ROUNDS,
             status=self.status,
-            # If the reply is lost, this member still relies on the previous lease.
-            lease_seconds=max(self._placement.get_takeover_seconds(), self._view.lease_end_time - now),
+            # This member may still rely on the lease of an earlier heartbeat.
+            lease_seconds=max(
+                self._placement.get_takeover_seconds(), latency_seconds, self._claim_end_time - now
+            ),
         )
+        self._claim_end_time = now + self._member.lease_seconds
         return self._member
 
-    async def _update_table(self, store: MetadataStore, fence: bytes, items: dict[str, bytes]) -> LeaderTable:
-        record = items.get(TABLE_KEY)
-        table = (
-            self._view.table if record == self._table_record and self._view.members else decode_table(record)
-        )
+    async def _update_table(self, store: MetadataStore, fence: bytes, items: dict[str, bytes]) -> None:
+        record, table = self._table_record, self._view.table
+        if record != items.get(TABLE_KEY):
+            return  # A later heartbeat has overtaken this round's.
         leader, silent_names = parse_leader(fence), self._placement.list_silent_members()
         proposal = self._placement.decide_table(table, self.groups, leader.term - 1 if leader else 0)
         if proposal is not table or silent_names:
@@ -229,11 +306,11 @@ class Election:
             silent = {MEMBER_PREFIX + name: items[MEMBER_PREFIX + name] for name in silent_names}
             conditions = {LEADER_KEY: fence, TABLE_KEY: record, **silent}
             if await store.transact(conditions, puts, list(map(get_key_range, silent))):
-                record, table = puts[TABLE_KEY], proposal
+                table = self._accept_table(puts[TABLE_KEY], -math.inf)
+                members = [member for member in self._view.members if member.name not in silent_names]
+                self._publish_view(dataclasses.replace(self._view, table=table, members=members))
                 for name in silent_names:
                     logger.warning("The coordinator %s sends no heartbeats, and leads no chain now", name)
-        self._table_record = record
-        return table
 
     def _publish_shares(self, shares: dict[str, float]) -> None:
         self._publish_view(dataclasses.replace(self._view, account_shares=shares))

@@ -1,11 +1,12 @@
 """Decides when a leader hands chains over because a peer would do better. No I/O and no clock.
 
-A stale head alone proves nothing, since the provider may be at fault. So all coordinators time the same
-calls to the chain's endpoints, and a write to the metadata store. Only a much faster peer gets the chain.
+A stale head alone proves nothing, since the provider may be at fault. So the leader and some peers time the
+same calls to the chain's endpoints, and a write to the metadata store. A much faster peer gets the chain.
 """
 
 import math
 import statistics
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,7 +18,8 @@ STALE_MEMORY_SECONDS = 4.0
 """A head that was stale this recently still counts, since a slow leader is fresh after each commit."""
 BACKLOG_GRACE_SECONDS = 60.0
 """A backlog excuses a stale head, unless the head was fresh this recently."""
-PROBE_COUNT = 3
+MAX_P_VALUE = 2e-6
+"""Of a difference that the provider's random delays could explain. It takes 11 probes of each at least."""
 MAX_COMPARISON_SECONDS = 8.0
 MIN_SPEEDUP = 2.0
 MIN_GAIN_SECONDS = 0.1
@@ -79,17 +81,28 @@ class _Backoff:
     stale_time: float = -math.inf
 
 
+def compute_p_value(own_seconds: Sequence[float], peer_seconds: Sequence[float]) -> float:
+    """Return the lowest one-sided p-value of Fisher's exact test, over the thresholds for a fast probe."""
+    own, peer, p_value = sorted(own_seconds), sorted(peer_seconds), 1.0
+    for threshold in (seconds + MIN_GAIN_SECONDS / 2 for seconds in peer):
+        own_count = bisect_right(own, threshold)
+        fast_count = own_count + bisect_right(peer, threshold)
+        outcome_count = sum(
+            math.comb(len(own), count) * math.comb(len(peer), fast_count - count)
+            for count in range(own_count + 1)
+        )
+        p_value = min(p_value, outcome_count / math.comb(len(own) + len(peer), fast_count))
+    return p_value
+
+
 def list_faster_peers(own_seconds: Sequence[float], peer_seconds: Mapping[str, Sequence[float]]) -> list[str]:
-    """A peer needs `PROBE_COUNT` probes, and each own one must have been slower."""
-    if len(own_seconds) < PROBE_COUNT - 1:
-        return []
     return [
         name
         for name, seconds in peer_seconds.items()
-        if len(seconds) >= PROBE_COUNT
-        and math.isfinite(max(seconds))
-        and min(own_seconds) > (typical := statistics.median(seconds)) + MIN_GAIN_SECONDS / 2
-        and statistics.fmean(own_seconds) > MIN_SPEEDUP * typical + MIN_GAIN_SECONDS
+        if own_seconds
+        and math.isfinite(max(seconds, default=math.inf))
+        and statistics.fmean(own_seconds) > MIN_SPEEDUP * statistics.median(seconds) + MIN_GAIN_SECONDS
+        and compute_p_value(own_seconds, seconds) <= MAX_P_VALUE
     ]
 
 
@@ -109,6 +122,9 @@ class HandoverPolicy:
     def start_term(self, chain_key: str, is_handover: bool, now: float) -> None:
         self.handovers.pop(chain_key, None)
         self._backoffs[chain_key] = _Backoff(now + is_handover * HANDOVER_BACKOFF_SECONDS, stale_time=now)
+
+    def set_comparison_deadline(self, deadline: float) -> None:
+        self._deadline = deadline
 
     def update_policy(
         self,

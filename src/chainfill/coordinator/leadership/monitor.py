@@ -4,8 +4,9 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
+from statistics import median
 
 from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.chain_leader import ChainLeader
@@ -13,7 +14,9 @@ from chainfill.coordinator.head.poll_schedule import PollPace
 from chainfill.coordinator.leadership.account_shares import list_divided_accounts
 from chainfill.coordinator.leadership.election import ClusterView, Election
 from chainfill.coordinator.leadership.handover import HandoverPolicy, HeadFreshness
-from chainfill.coordinator.leadership.probes import Prober
+from chainfill.coordinator.leadership.probes import Prober, ProbeRequester, get_request_seconds
+from chainfill.coordinator.leadership.storage_check import StorageChecker
+from chainfill.coordinator.leadership.succession import Succession
 from chainfill.coordinator.term import Term
 from chainfill.metastore.coordinators import MemberStatus
 from chainfill.model.config.model import ChainConfig
@@ -22,6 +25,7 @@ from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.rate_limiter import RateLimiter
 from chainfill.rpc.endpoints.reachability import LEADER_PROCESS
 from chainfill.runtime.thread_clock import read_runnable_seconds
+from chainfill.storage import ObjectStore
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +62,7 @@ class LeaderMonitor:
         cache: ChainCache,
         permits: LocalPermitSource,
         transport: RpcTransport,
+        objects: ObjectStore,
     ) -> None:
         """`terms` is a live view, by chain key."""
         self.chains: Mapping[str, ChainConfig] = {}
@@ -70,6 +75,11 @@ class LeaderMonitor:
         self._transport = transport
         self._view = ClusterView()
         self._policy = HandoverPolicy()
+        self._requester = ProbeRequester(own_name)
+        self._storage = StorageChecker(objects)
+        self._storage_successors: tuple[str, ...] = ()
+        self._succession = Succession(own_name, time.monotonic())
+        self._applied_revision = 0
         self._meters: dict[str, _ChainMeter] = {}
         self._cpu_share = 0.0
         self._usage: dict[str, tuple[float, float]] = {}
@@ -77,17 +87,26 @@ class LeaderMonitor:
 
     def set_view(self, view: ClusterView) -> None:
         previous, self._view = self._view, view
+        self._succession.observe_view(view, time.monotonic())
         if (view.account_shares, len(view.members)) != (previous.account_shares, len(previous.members)):
             self.apply_account_shares()
 
     def start_term(self, term: Term, is_handover: bool) -> None:
         self._policy.start_term(term.chain_key, is_handover, time.monotonic())
 
+    def end_term(self, term: Term) -> None:
+        self._succession.record_term_end(term.chain_key, time.monotonic())
+
     def _get_share(self, account: str) -> float:
         return 1.0 if len(self._view.members) == 1 else self._view.account_shares.get(account, 0.0)
 
-    async def wait_for_shares(self, accounts: Collection[str]) -> None:
-        while not all(map(self._get_share, accounts)):
+    async def wait_for_rates(self, chain: ChainConfig) -> None:
+        """Return once a new term may use the configured rates, or this member's shares of them."""
+        has_limit = any(endpoint.max_requests_per_second for endpoint in chain.endpoints)
+        while has_limit and not (
+            self._succession.allows_start(chain.definition.key, time.monotonic())
+            and all(map(self._get_share, list_divided_accounts(chain)))
+        ):
             await asyncio.sleep(INTERVAL_SECONDS / 5)
 
     def apply_account_shares(self) -> None:
@@ -113,6 +132,7 @@ class LeaderMonitor:
         """Keep `election.status` current until cancelled."""
         async with asyncio.TaskGroup() as group:
             prober = Prober(self._transport, group, lambda: self._view.heartbeat_seconds)
+            group.create_task(self._storage.run(lambda: len(self._view.members) > 1))
             wall_time, cpu_time = time.monotonic(), read_runnable_seconds()
             while True:
                 await asyncio.sleep(INTERVAL_SECONDS)
@@ -124,17 +144,40 @@ class LeaderMonitor:
                 self.poll_pace.record_load(cpu_share, len(self._meters), seconds)
                 wall_time, cpu_time = now, cpu_now
                 loads = self._measure_loads(seconds, weight, now)
-                self._compare_with_peers(prober, loads, now)
+                members = () if now >= self._view.lease_end_time else self._view.members
+                peers = {item.name: item.status for item in members if item.name != self._own_name}
+                self._compare_with_peers(prober, peers, loads, now)
+                self._update_probes(prober, peers, now)
                 election.status = MemberStatus(
                     self._cache.has_loaded(self.chains),
-                    self._policy.is_impaired(now),
+                    self._policy.is_impaired(now) or self._storage.streak < -1,
                     loads,
-                    self._policy.probed_chain,
-                    dict(prober.probe_seconds),
-                    dict(self._policy.handovers),
+                    self._requester.request if self._requester.is_published else None,
+                    dict(prober.results),
+                    self._policy.handovers | self._decide_storage_handovers(peers),
                     self._measure_demands(seconds, weight),
                     frozenset(key for key in self._terms if self._is_catching_up(key, now)),
+                    self._storage.streak,
+                    self._update_applied_revision(),
                 )
+
+    def _update_applied_revision(self) -> int:
+        table = self._view.table
+        if all(
+            (assignment := table.chains.get(key)) is not None and assignment.term == term.leadership.term
+            for key, term in self._terms.items()
+        ):
+            self._applied_revision = table.revision
+        return self._applied_revision
+
+    def _decide_storage_handovers(self, peers: Mapping[str, MemberStatus]) -> dict[str, tuple[str, ...]]:
+        successors = self._storage.find_successors({key: item.storage_streak for key, item in peers.items()})
+        if successors and not self._storage_successors:
+            logger.warning(
+                "Handing over all chains: this node cannot use the object store, and %s can", successors[0]
+            )
+        self._storage_successors = successors
+        return dict.fromkeys(self._terms, successors) if successors else {}
 
     def _measure_loads(self, seconds: float, weight: float, now: float) -> dict[str, float]:
         """Divide this process's share of a core among its chains, by their work."""
@@ -155,7 +198,8 @@ class LeaderMonitor:
         for account, (rate, limiter) in self._find_limiters().items():
             total = limiter.granted_weight if limiter else 0.0
             previous_total, share = previous.get(account, (total, 0.0))
-            current_share = max(0.0, total - previous_total) / seconds / rate
+            reserved_rate = limiter.window.reserved_count if limiter else 0
+            current_share = (max(0.0, total - previous_total) / seconds + reserved_rate) / rate
             self._usage[account] = total, max(current_share, share + weight * (current_share - share))
         return {
             key: round(DEMAND_HEADROOM * share + MIN_DEMAND, 3) for key, (_, share) in self._usage.items()
@@ -182,23 +226,49 @@ class LeaderMonitor:
             return True
         return is_stale and permits.has_spare_rate(leader.name)
 
-    def _compare_with_peers(self, prober: Prober, loads: Mapping[str, float], now: float) -> None:
-        members = () if self._view.is_outdated(now) else self._view.members
-        peers = {item.name: item.status for item in members if item.name != self._own_name}
-        stale = {key: loads[key] for key, item in self._meters.items() if self._is_stale(item, now) and peers}
+    def _compare_with_peers(
+        self, prober: Prober, peers: Mapping[str, MemberStatus], loads: Mapping[str, float], now: float
+    ) -> None:
+        names = _list_possible_successors(peers, self._storage.streak)
+        stale = {key: loads[key] for key, item in self._meters.items() if self._is_stale(item, now) and names}
         policy, key, previous = self._policy, self._policy.probed_chain, self._policy.handovers
-        own_seconds = prober.probe_seconds.get(key, ())
-        peer_seconds = {
-            name: status.probe_seconds.get(key, ())
-            for name, status in peers.items()
-            if sum(status.chain_loads.values()) < MAX_SUCCESSOR_LOAD
-        }
+        request_id = self._requester.request.request_id if self._requester.request else -1
+        own_seconds = prober.results.get(request_id, ())
+        peer_seconds = {name: peers[name].probe_results.get(request_id, ()) for name in names}
         policy.update_policy(stale, own_seconds, peer_seconds, self._cpu_share, now)
         if policy.handovers and not previous:
             peer = policy.handovers[key][0]
             logger.warning(
                 "Handing over %s: a block of chain %s takes this node %.2f s, and %s %.2f s",
-                ", ".join(policy.handovers), key, own_seconds[-1], peer, peer_seconds[peer][-1],
+                ", ".join(policy.handovers), key, median(own_seconds), peer, median(peer_seconds[peer]),
             )  # fmt: skip
-        keys = {policy.probed_chain, *(status.probed_chain for status in peers.values())}
-        prober.set_chains({key: self.chains[key] for key in keys if key in self.chains})
+
+    def _update_probes(self, prober: Prober, peers: Mapping[str, MemberStatus], now: float) -> None:
+        requester, key = self._requester, self._policy.probed_chain
+        if requester.request is not None and requester.request.chain_key != key:
+            requester.end_request(max((item.lease_seconds for item in self._view.members), default=0.0), now)
+        if key and not requester.is_published:
+            limiters = self._permits.list_limiters(self._meters[key].leader.name)
+            requester.start_request(
+                key, limiters, _list_possible_successors(peers, self._storage.streak), now
+            )
+            seconds = get_request_seconds(requester.request) if requester.request else math.inf
+            self._policy.set_comparison_deadline(now + seconds)
+        requester.update_reservations(now)
+        requests = [status.probe_request for status in peers.values()]
+        prober.set_requests(
+            {
+                request: self.chains[request.chain_key]
+                for request in [*requests, requester.request if requester.is_published else None]
+                if request and self._own_name in request.member_names and request.chain_key in self.chains
+            }
+        )
+
+
+def _list_possible_successors(peers: Mapping[str, MemberStatus], own_storage_streak: int) -> list[str]:
+    return [
+        name
+        for name, status in peers.items()
+        if sum(status.chain_loads.values()) < MAX_SUCCESSOR_LOAD
+        and not status.storage_streak < 0 < own_storage_streak
+    ]

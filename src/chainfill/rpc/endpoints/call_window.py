@@ -7,15 +7,22 @@ from collections import deque
 CALL_JITTER_SECONDS = 0.015
 BATCH_JITTER_SECONDS = 0.1
 """A request that is delayed on its way arrives in a later second, and a batch does so with many calls."""
+WINDOW_SECONDS = 1 + CALL_JITTER_SECONDS
 
 
 class CallWindow:
     def __init__(self, max_rate: float | None) -> None:
         self.has_limit = max_rate is not None
-        self.max_call_count = sys.maxsize if max_rate is None else max(1, math.floor(max_rate))
+        self.call_limit = sys.maxsize if max_rate is None else math.floor(max_rate)
+        self.reserved_count = 0
+        """The calls of each second that other processes may make."""
         self._grants: deque[tuple[float, int]] = deque()
         """The time at which each leaves the window, and its calls."""
         self._call_count = 0
+
+    @property
+    def max_call_count(self) -> int:
+        return max(1, self.call_limit - self.reserved_count)
 
     def get_ready_time(self, call_count: int) -> float:
         """Return when the window has room for `call_count` calls, which must be at most `max_call_count`."""

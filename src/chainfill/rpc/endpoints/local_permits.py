@@ -51,10 +51,7 @@ class LocalPermitSource:
         return time.monotonic() >= self._lease_end_time
 
     def renew_lease(self, end_time: float) -> None:
-        """After `end_time`, a monotonic time, requests wait for a renewal.
-
-        Those for the head do not, since the follower would take the wait for the silence of its endpoints.
-        """
+        """After `end_time`, a monotonic time, all requests wait for a renewal."""
         now = time.monotonic()
         self._suspended_seconds += max(0.0, now - self._lease_end_time)
         self._lease_end_time = max(end_time, now)
@@ -76,6 +73,10 @@ class LocalPermitSource:
 
     def find_account_limiter(self, endpoint: Endpoint) -> RateLimiter | None:
         return self._pool.find_account_limiter(endpoint)
+
+    def list_limiters(self, chain: str) -> list[RateLimiter]:
+        """Return the limiter of each endpoint. Those of one account share theirs."""
+        return self._pool.list_limiters(chain)
 
     async def acquire(self, request: PermitRequest) -> Permit:
         while pause_seconds := self.get_node_pause_seconds(request.chain, LEADER_PROCESS):
@@ -220,8 +221,10 @@ class LocalPermitSource:
 
     def _dispatch(self) -> None:
         self._is_dispatch_imminent = False
+        if self.is_suspended:
+            return
         now = self._loop.time()
-        permits, next_time = self._pool.dispatch(now, is_head_only=self.is_suspended)
+        permits, next_time = self._pool.dispatch(now)
         for permit in permits:
             self._callbacks.pop(permit.permit_id)(permit)
         if next_time < math.inf:

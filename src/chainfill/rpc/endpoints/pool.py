@@ -140,6 +140,9 @@ class EndpointPool:
         )
         return next(limiters, None) if endpoint.account else None
 
+    def list_limiters(self, chain_name: str) -> list[RateLimiter]:
+        return [state.limiter for state in self._chains[chain_name].endpoints]
+
     def enqueue(self, request: PermitRequest, now: float) -> int:
         """Return the ticket, which becomes the `permit_id`."""
         chain, ticket = self._chains[request.chain], next(self._tickets)
@@ -152,7 +155,7 @@ class EndpointPool:
         """Withdraw a request that has not been granted."""
         self._remove(self._chains[chain_name], ticket)
 
-    def dispatch(self, now: float, is_head_only: bool = False) -> tuple[list[Permit], float]:
+    def dispatch(self, now: float) -> tuple[list[Permit], float]:
         """Return the permits that are due, and the time of the next dispatch (infinite when idle)."""
         if now >= self._requeue_time:
             self._requeue(now)
@@ -166,7 +169,7 @@ class EndpointPool:
                 for key, queue in chain.queues.items():
                     while queue and queue[0][1] not in chain.requests:
                         heapq.heappop(queue)
-                    if not queue or (is_head_only and not key.is_head):
+                    if not queue:
                         continue
                     ready_time, endpoint_index = self._choose_endpoint(chain, key, now)
                     rank = (not key.is_head, key.is_background, chain.grant_time, queue[0][0])

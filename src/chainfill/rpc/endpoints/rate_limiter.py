@@ -136,7 +136,7 @@ class RateLimiter:
 
     def set_lent_rate(self, max_rate: float) -> None:
         """Replace the configured limit with this process's share of it."""
-        self.max_rate, self.window.max_call_count = max_rate, max(1, math.floor(max_rate))
+        self.max_rate, self.window.call_limit = max_rate, math.floor(max_rate)
         self.rate = max_rate if self.estimated_limit is None else min(self.rate, max_rate)
 
     def restore(self, estimated_limit: float | None, rate: float) -> None:

@@ -1,11 +1,14 @@
 """The interface to the store of immutable objects."""
 
+import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.storage.errors import CorruptObjectError
+from chainfill.storage.errors import CorruptObjectError, MissingObjectError
 from chainfill.storage.format.layout import compute_checksum
+
+ABSENT_KEY = "absent"
 
 
 class ObjectStore(ABC):
@@ -45,6 +48,11 @@ class ObjectStore(ABC):
     async def list_all_keys(self, prefix: str) -> list[str]:
         """Like `list_keys`, but ignore drained storage nodes, and fail unless all others answer."""
         return await self.list_keys(prefix)
+
+    async def check_access(self) -> None:
+        """Raise if the servers that a write needs do not answer this process. It writes nothing."""
+        with contextlib.suppress(MissingObjectError):
+            await self.get_range(ABSENT_KEY, 0, 1)
 
     async def aclose(self) -> None:  # noqa: B027
         """Close the store's connections."""

@@ -49,6 +49,7 @@ from chainfill.metastore.store import (
     MetadataUnavailableError,
     OutcomeUnknownError,
     get_key_range,
+    get_prefix_range,
 )
 from chainfill.settings import EtcdLocation
 
@@ -80,6 +81,12 @@ def build_logged_read(request: RangeRequest | TransactionRequest, absent_key: by
     """Deleting `absent_key` makes the transaction a Raft entry, and creates no revision."""
     reads = [Operation(range=request)] if isinstance(request, RangeRequest) else request.operations
     return TransactionRequest([], [*reads, Operation(delete_range=DeleteRange(absent_key))])
+
+
+def _list_range_results(reply: TransactionResponse) -> list[RangeResponse]:
+    return [
+        RangeResponse(reply.header, item.range.items) for item in reply.responses if item.range is not None
+    ]
 
 
 class EtcdStore(CheckedStore):
@@ -149,18 +156,38 @@ class EtcdStore(CheckedStore):
         puts: Mapping[str, bytes],
         delete_ranges: Sequence[tuple[str, str]],
     ) -> bool:
-        operations = [
-            *(Operation(delete_range=DeleteRange(*map(self._encode_key, keys))) for keys in delete_ranges),
-            *(Operation(put=Put(self._encode_key(key), value)) for key, value in puts.items()),
+        deletions = [
+            Operation(delete_range=DeleteRange(*map(self._encode_key, keys))) for keys in delete_ranges
         ]
+        return await self._run_operations(conditions, deletions + self._build_puts(puts)) is not None
+
+    async def transact_and_read(
+        self, conditions: Mapping[str, bytes | None], puts: Mapping[str, bytes], prefix: str
+    ) -> Items | None:
+        """It takes one round trip."""
+        start, end = map(self._encode_key, get_prefix_range(prefix))
+        read = Operation(range=RangeRequest(start, end))
+        if (reply := await self._run_operations(conditions, [*self._build_puts(puts), read])) is None:
+            return None
+        return self._decode_items(_list_range_results(reply)[0])
+
+    def _build_puts(self, puts: Mapping[str, bytes]) -> list[Operation]:
+        return [Operation(put=Put(self._encode_key(key), value)) for key, value in puts.items()]
+
+    async def _run_operations(
+        self, conditions: Mapping[str, bytes | None], operations: list[Operation]
+    ) -> TransactionResponse | None:
+        """Return None if a condition does not hold."""
         previous_comparisons = None
         # A failure may only mean that a large value was written again unchanged, under a new revision.
         while (comparisons := await self._build_comparisons(conditions)) not in (None, previous_comparisons):
             assert comparisons is not None
-            if await self._send_transaction(TransactionRequest(comparisons, operations)):
-                return True
+            if (
+                reply := await self._send_transaction(TransactionRequest(comparisons, operations))
+            ).has_succeeded:
+                return reply
             previous_comparisons = comparisons
-        return False
+        return None
 
     async def _build_comparisons(self, conditions: Mapping[str, bytes | None]) -> list[Comparison] | None:
         """Return None if a large value differs."""
@@ -177,13 +204,13 @@ class EtcdStore(CheckedStore):
                 return None
         return comparisons
 
-    async def _send_transaction(self, request: TransactionRequest) -> bool:
+    async def _send_transaction(self, request: TransactionRequest) -> TransactionResponse:
         attempts_left = len(self._urls)
         while True:
             if not self._is_preferred_healthy:
                 await self._probe()
             try:
-                return (await self._write(request)).has_succeeded
+                return await self._write(request)
             except EtcdCallError as error:
                 self._is_preferred_healthy = False
                 if error.was_sent:
@@ -305,11 +332,7 @@ class EtcdStore(CheckedStore):
         self, url: str, reply: RangeResponse | TransactionResponse, is_logged: bool, has_values: bool
     ) -> list[RangeResponse]:
         """Raise `EtcdCallError` for a damaged item, so that another member is asked."""
-        if isinstance(reply, RangeResponse):
-            results = [reply]
-        else:
-            ranges = (item.range for item in reply.responses if item.range is not None)
-            results = [RangeResponse(reply.header, item.items) for item in ranges]
+        results = [reply] if isinstance(reply, RangeResponse) else _list_range_results(reply)
         for item in (item for result in results for item in result.items if has_values):
             key = item.key[len(self._prefix) :].decode(errors="replace")
             # The checksums of a deployment with a nested prefix depend on its own, shorter keys.

@@ -1,5 +1,6 @@
 """The `ObjectStore` whose objects are files on the storage nodes."""
 
+import asyncio
 import math
 import os
 import time
@@ -15,13 +16,14 @@ from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
-from chainfill.storage.object_store.interface import ObjectStore
+from chainfill.storage.object_store.interface import ABSENT_KEY, ObjectStore
 from chainfill.storage.object_store.replicated.client import StorageClient
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
 from chainfill.storage.object_store.replicated.membership import Membership
 from chainfill.storage.object_store.replicated.messages import MAX_OBJECT_BYTES, Deletion
 from chainfill.storage.object_store.replicated.pacing import SweepPacer, stagger_requests
 from chainfill.storage.object_store.replicated.placement import (
+    CANDIDATE_COUNT,
     Copyset,
     WriteQuorum,
     build_copysets,
@@ -79,6 +81,7 @@ class ReplicatedStore(ObjectStore):
                 lambda node: self.client.write_copy(node, blob, data, shared),
                 quorum.is_met,
                 partial(self._get_grace_seconds, quorum, WRITE_GRACE_SECONDS),
+                partial(self._find_substitutes, targets, blob),
             )
         if shortfall := quorum.describe_shortfall(holders):
             reasons = "; ".join(error.reason for error in errors)
@@ -88,6 +91,9 @@ class ReplicatedStore(ObjectStore):
         elif (now := time.monotonic()) > self._single_domain_end_time:
             self._single_domain_end_time = now + SINGLE_DOMAIN_SECONDS
         return msgspec.structs.replace(blob, disk_ids=tuple(node.disk_id for node in holders))
+
+    async def check_access(self) -> None:
+        await self._choose_targets(ObjectBlob(ABSENT_KEY, 0, 0))
 
     async def read_blob(
         self, blob: ObjectBlob, start: int, stop: int, is_intact: Callable[[bytes], bool]
@@ -195,6 +201,23 @@ class ReplicatedStore(ObjectStore):
             cause = f", and {', '.join(names)} have not started yet" if names else ""
             raise ObjectStoreError(blob.key, f"{shortfall} answer and have free space{cause}")
         return targets, quorum
+
+    async def _find_substitutes(self, targets: Copyset, blob: ObjectBlob) -> list[StorageNode]:
+        """Return a node that was passed over for a late status, once the write is late and it answers.
+
+        Without it, one target that hangs can hold the write. Complete `targets` get none.
+        """
+        domains = {node.failure_domain for node in targets}
+        while True:
+            await asyncio.sleep(WRITE_GRACE_SECONDS)
+            others = [node for node in self.membership.nodes if not (node in targets or node.is_draining)]
+            if len(targets) == self.replication_factor:
+                is_spread = len(domains) == len(targets)
+                others = [node for node in others if not (is_spread or node.failure_domain in domains)]
+            nodes = self._random.sample(others, min(len(others), CANDIDATE_COUNT))
+            statuses, _ = await ask_nodes(nodes, self.client.get_status, bool)
+            if usable := [node for node, status in statuses.items() if status.free_bytes >= blob.size]:
+                return usable[:1]
 
     def _get_quorum(self, nodes: tuple[StorageNode, ...]) -> WriteQuorum:
         addresses = tuple(self.membership.list_unregistered_nodes().values())
