@@ -93,7 +93,7 @@ def prepare_process(logs_calls):
 
 
 class VirtualSimulator:
-    def __init__(self, directory, profile, settings, *, seed, arguments):
+    def __init__(self, directory, profile, settings, *, seed, scale=1, arguments=()):
         asyncio.set_event_loop(create_loop())
         time.sleep = lambda seconds: run_loop(asyncio.sleep(seconds))
         logging.basicConfig(
@@ -103,7 +103,7 @@ class VirtualSimulator:
         )
         settings = {"provider.latency_ms": LATENCY_MS} | settings
         assignments = [f"{key}={json.dumps(value)}" for key, value in settings.items()]
-        chains = resolve_profiles(profile, 1, assignments, [item.partition("=")[2] for item in arguments])
+        chains = resolve_profiles(profile, scale, assignments, [item.partition("=")[2] for item in arguments])
         runtimes = cluster._create_runtimes([Chain(seed, item) for item in chains], chains, 1, time.time())
         routes = build_control_routes(seed, runtimes, np.zeros(1, np.int64))
         runner = web.AppRunner(

@@ -123,7 +123,6 @@ async def test_saved_fraction_does_not_fall_when_denser_blocks_are_found(backfil
     check_expected(fraction >= first_fraction, f"saved_fraction fell from {first_fraction} to {fraction}")
 
 
-@mark_known_issue("Only a saved record ends the stall, or 90 s without a failure")
 async def test_stall_ends_when_the_tasks_fetch_blocks_again(backfill):
     detector = backfill.chain.stall_detector
     await asyncio.sleep(0)
@@ -132,5 +131,14 @@ async def test_stall_ends_when_the_tasks_fetch_blocks_again(backfill):
 
     await backfill.fetch_blocks(100_000, 100_000)
 
-    reason = detector.get_stall_reason(time.monotonic())
-    check_expected(reason is None, f"the chain advances, with the stall_reason {reason!r}")
+    assert detector.get_stall_reason(time.monotonic()) is None
+
+
+async def test_stall_of_the_storage_lasts_while_the_tasks_fetch_blocks(backfill):
+    detector = backfill.chain.stall_detector
+    await asyncio.sleep(0)
+    detector.record_failure("segments cannot be saved", time.monotonic(), 2 * STALL_SECONDS, is_fetch=False)
+
+    await backfill.fetch_blocks(100_000, 100_000)
+
+    assert detector.get_stall_reason(time.monotonic()) == "segments cannot be saved"

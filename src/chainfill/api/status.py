@@ -165,7 +165,9 @@ def _build_chain_status(
     watermark = snapshot.watermark if snapshot else None
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
     indexing_state, stall_reason = reader.get_indexing_state()
-    last_error = state.last_error
+    errors = [(state.last_error.unix_time, state.last_error.reason)] if state.last_error else []
+    errors += [progress.task_failure] if progress and progress.task_failure else []
+    last_error_time, last_error = max(errors) if errors else (None, None)
     specs = list_timeline_specs(snapshot.definition) if snapshot else ()
     return models.ChainStatus(
         chain=chain.name,
@@ -205,8 +207,8 @@ def _build_chain_status(
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
         config_warning=context.settings.read_config_warning(),
-        last_error=last_error.reason if last_error else None,
-        last_error_time=last_error.unix_time if last_error else None,
+        last_error=last_error,
+        last_error_time=last_error_time,
         verification_warning=progress.verification.warning if progress else None,
         repaired_block_count=state.assurance.repaired_block_count,
         finality_warning=state.get_finality_warning(),

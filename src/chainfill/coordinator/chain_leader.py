@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
 
@@ -29,9 +29,11 @@ from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.maintenance.verification.driver import VerificationDriver
 from chainfill.coordinator.maintenance.verification.passes import get_pass_name
+from chainfill.coordinator.optional_tasks import OptionalTasks
 from chainfill.coordinator.portal.driver import PortalDriver
 from chainfill.coordinator.progress.reporter import ProgressReporter
 from chainfill.coordinator.progress.stall_detector import StallDetector
+from chainfill.coordinator.progress.watermark_monitor import WatermarkMonitor
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.coordinator.timestamps.driver import TimestampDriver
 from chainfill.metastore.election import Leadership
@@ -69,12 +71,13 @@ from chainfill.metastore.repair_requests import (
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import ChainConfig
-from chainfill.protocol import CommitRequest, LateChild, Task, VerificationMethod
+from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus, VerificationMethod
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.damage_monitor import ObjectCondition
+from chainfill.storage.errors import is_storage_error
 from chainfill.storage.record_builder import create_id
 
 logger = logging.getLogger(__name__)
@@ -108,6 +111,7 @@ class ChainLeader:
         self.name = chain.definition.name
         self.key = chain.definition.key
         self.state = replica.state
+        self.optional_tasks = OptionalTasks(chain)
         self.scheduler = Scheduler(self.state, create_id)
         self.committer = Committer(self.state, replica.log, leadership, self._handle_commit)
         self.portal = PortalDriver(
@@ -188,6 +192,7 @@ class ChainLeader:
             partial(create_fetcher, self._client, self.calls),
             self.has_backlog,
             partial(save_repair_failures, replica.store, leadership),
+            self.optional_tasks.run_task,
         )
         self.verification = VerificationDriver(
             chain,
@@ -213,6 +218,8 @@ class ChainLeader:
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
         self.progress.get_assurance_warning = self._head.get_assurance_warning
         self.stall_detector = StallDetector()
+        self._watermark_monitor = WatermarkMonitor(self.state, self._head.has_header)
+        self.progress.on_status = self._record_task_progress
 
     async def run(self) -> None:
         definition = self._chain.definition
@@ -220,23 +227,27 @@ class ChainLeader:
         await self.committer.commit(
             lambda: [ProposeDefinition(definition), *self.collector.decide_namespace()]
         )
+        optional_tasks: dict[str, Callable[[], Awaitable[None]]] = {
+            "fetch of timestamps": partial(self._timestamps.run, self.derived.start_request),
+            "fetch of derived data": self.derived.run,
+            "progress estimate": self.progress.run,
+            "garbage collection": self.collector.run,
+            "scrubbing": self._scrubber.run,
+            "check of the log numbering": self._numbering.run,
+            "check of deployments": partial(check_deployments, self._store, self._client),
+            "review of findings": self._finding_review.run,
+            "portal": self.portal.run,
+            "replication": partial(
+                maintain_copies, self.key, self.state.objects, self.committer, self._objects, self.has_backlog
+            ),
+        }
         async with asyncio.TaskGroup() as group:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
-            group.create_task(self._timestamps.run(self.derived.start_request))
-            group.create_task(self.derived.run())
-            group.create_task(self.progress.run())
-            group.create_task(self.collector.run())
-            group.create_task(self._scrubber.run())
-            group.create_task(self._numbering.run())
-            group.create_task(check_deployments(self._store, self._client))
             group.create_task(self.verification.run())
-            group.create_task(self._finding_review.run())
-            group.create_task(self.portal.run())
-            group.create_task(
-                maintain_copies(self.key, self.state.objects, self.committer, self._objects, self.has_backlog)
-            )
+            for name, run in optional_tasks.items():
+                group.create_task(self.optional_tasks.run_task(name, run))
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 await self._request_source_checks()
@@ -401,7 +412,17 @@ class ChainLeader:
             verification=verification,
             portal=portal,
             derived_stall_reason=self.derived.get_stall_reason(),
+            task_failure=self.optional_tasks.get_last_failure(),
         )
+
+    def _record_task_progress(self, task: Task, previous: TaskStatus, status: TaskStatus) -> None:
+        now = time.monotonic()
+        self._watermark_monitor.record_status(task, previous, status, now)
+        has_advanced = (
+            status.next_block > previous.next_block or status.scanned_block > previous.scanned_block
+        )
+        if has_advanced and not task.replaces:
+            self.stall_detector.record_fetch(now)
 
     def list_awaited_blocks(self) -> list[tuple[RecordKind, int]]:
         sources = [source for definition in self.state.definitions for source in definition.sources]
@@ -437,7 +458,8 @@ class ChainLeader:
         self._head.request_poll()
         self.scheduler.repairs.record_failure(task_id, error)
         if not self.scheduler.leases[task_id].task.replaces:
-            self.stall_detector.record_failure(f"the workers' tasks fail: {error}", time.monotonic())
+            reason = f"the workers' tasks fail: {error}"
+            self.stall_detector.record_failure(reason, time.monotonic(), is_fetch=not is_storage_error(error))
 
     async def _fetch_block_hash(self, block_number: int) -> bytes:
         return (await self._client.get_finalized_header(block_number)).hash
@@ -478,6 +500,7 @@ class ChainLeader:
             or self.committer.get_stall_reason()
             or self.scheduler.repairs.get_stall_reason()
         )
+        watermark_reason = self._describe_watermark_stall()
         if not self._is_finished():
             stall_reason = (
                 stall_reason
@@ -491,10 +514,18 @@ class ChainLeader:
             # Each caller that times out gives a reason of its own, which does not name the method.
             if self._needs_logs() and (timeouts := self._permits.describe_log_timeouts(self.name)):
                 stall_reason = f"{stall_reason.rstrip('.')}. {timeouts}" if stall_reason else timeouts
+            stall_reason = stall_reason or watermark_reason
         operations = self._suspect_ranges.decide_additions() or self._suspect_ranges.decide_progress()
         if stall_reason != state.stall_reason:
             operations.append(SetStallReason(stall_reason))
         return operations
+
+    def _describe_watermark_stall(self) -> str | None:
+        if (reason := self._watermark_monitor.describe_stall(time.monotonic())) is None:
+            return None
+        if self._permits.has_spare_rate(self.name):
+            return reason
+        return f"{reason}. The rate limit is used up: raise it, or add another endpoint to rpc_urls"
 
     def _lock_puts(self, operations: Sequence[Operation]) -> PutsContext:
         """The next leader must know which blocks each endpoint has served, and the fault behind a repair."""
@@ -514,6 +545,7 @@ class ChainLeader:
             self.scheduler.repairs.handle_commit(operation)
             self._suspect_ranges.handle_commit(operation)
             self.portal.handle_commit(operation)
+            self._watermark_monitor.record_commit(operation, time.monotonic())
             self.verification.planner.wrong_blocks.handle_commit(operation)
             if isinstance(operation, Append) and not operation.is_head:
                 self.stall_detector.reset(time.monotonic())

@@ -4,8 +4,9 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+from typing import NamedTuple
 
 import msgspec
 
@@ -18,6 +19,7 @@ from chainfill.metastore.operations import Operation
 from chainfill.metastore.preconditions import PendingEntry, Rejection, add_operation, build_entry
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import CommitRequest
+from chainfill.runtime.tasks import discard_task
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,13 @@ REJECTION_STALL_SECONDS = 5.0
 
 CommitCallback = Callable[[str | None], None]
 PutsContext = AbstractAsyncContextManager[dict[str, bytes]]
+
+
+class _Write(NamedTuple):
+    operations: list[Operation]
+    mutations: list[Mutation]
+    sequence: int
+    payload: bytes
 
 
 class Committer:
@@ -57,6 +66,10 @@ class Committer:
         self._lock = asyncio.Lock()
         self._commit_requests: list[tuple[CommitRequest, CommitCallback]] = []
         self._has_commit_requests = asyncio.Event()
+        self._is_running = False
+        self._pending_write: tuple[_Write, asyncio.Task[None]] | None = None
+        self._error: Exception | None = None
+        """The state may be incomplete after it, so every later commit raises it too."""
         self._log_bytes = 0
         self._stall_reason: str | None = None
         self._stall_deadline = 0.0
@@ -65,16 +78,23 @@ class Committer:
         return self._stall_reason if time.monotonic() < self._stall_deadline else None
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._process_commit_requests())
-            group.create_task(self._write_checkpoints())
+        """Meanwhile the cancellation of a caller interrupts no write. The next commit applies it."""
+        self._is_running = True
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._process_commit_requests())
+                group.create_task(self._write_checkpoints())
+        finally:
+            self._is_running = False
+            if self._pending_write is not None:
+                discard_task(self._pending_write[1])
 
     async def commit(self, decide: Callable[[], Sequence[Operation]]) -> bool:
         """Commit all operations that `decide` returns, or none if one is rejected. Return whether any was.
 
         `decide` runs when no other commit can intervene.
         """
-        async with self._lock:
+        async with self._lock_log():
             entry = self._build_entry(decide())
             if isinstance(entry, Rejection):
                 self._record_rejection(entry)
@@ -84,7 +104,7 @@ class Committer:
 
     async def commit_operation(self, operation: Operation) -> Rejection | None:
         """Commit `operation`, or return its rejection, which the caller then has to report."""
-        async with self._lock:
+        async with self._lock_log():
             entry = self._build_entry([operation])
             if isinstance(entry, Rejection):
                 return entry
@@ -116,20 +136,53 @@ class Committer:
             self._stall_reason = rejection.reason
             self._stall_deadline = time.monotonic() + REJECTION_STALL_SECONDS
 
+    @asynccontextmanager
+    async def _lock_log(self) -> AsyncIterator[None]:
+        async with self._lock:
+            if self._error is not None:
+                raise self._error
+            await self._finish_pending_write()
+            yield
+
     async def _append(self, entry: PendingEntry) -> None:
-        if entry.mutations:
-            payload = msgspec.msgpack.encode(mutations := self._link_mutations(entry))
-            sequence = self._state.sequence + 1
-            async with self.lock_puts(entry.operations) as puts:
-                await self._log.append(self.leadership, sequence, payload, puts)
-            self._state.apply(sequence, mutations)
-            self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
-            self._on_commit(entry.operations)
+        if not entry.mutations:
+            return
+        mutations = self._link_mutations(entry)
+        write = _Write(
+            entry.operations, mutations, self._state.sequence + 1, msgspec.msgpack.encode(mutations)
+        )
+        if self._is_running:
+            self._pending_write = write, asyncio.create_task(self._send_write(write))
+            await self._finish_pending_write()
+        else:
+            await self._send_write(write)
+            self._apply_write(write)
+
+    async def _finish_pending_write(self) -> None:
+        """A write that has failed stays pending, since its outcome is unknown."""
+        if self._pending_write is not None:
+            write, task = self._pending_write
+            await asyncio.shield(task)
+            self._pending_write = None
+            self._apply_write(write)
+
+    async def _send_write(self, write: _Write) -> None:
+        async with self.lock_puts(write.operations) as puts:
+            await self._log.append(self.leadership, write.sequence, write.payload, puts)
+
+    def _apply_write(self, write: _Write) -> None:
+        try:
+            self._state.apply(write.sequence, write.mutations)
+            self._log_bytes += len(write.payload) + ENTRY_OVERHEAD_BYTES
+            self._on_commit(write.operations)
+        except Exception as error:
+            self._error = error
+            raise
 
     async def _process_commit_requests(self) -> None:
         """Requests that arrive during one commit share the next."""
         while await self._has_commit_requests.wait():
-            async with self._lock:
+            async with self._lock_log():
                 batch, entry = self._take_batch(), PendingEntry(self._state)
                 for operation in self.decide_bookkeeping():
                     add_operation(entry, operation)

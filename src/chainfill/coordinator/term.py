@@ -137,7 +137,7 @@ class Term:
             async with asyncio.TaskGroup() as group:
                 group.create_task(leader.run())
                 group.create_task(self._serve_workers(leader, chain))
-                group.create_task(pruner.run())
+                group.create_task(leader.optional_tasks.run_task("pruning", pruner.run))
                 group.create_task(self._update_repairs(leader))
                 while True:
                     await asyncio.sleep(SAVE_INTERVAL_SECONDS)

@@ -59,6 +59,8 @@ class ChainProgress(Struct, frozen=True):
     portal: PortalProgress | None = None
     derived_stall_reason: str | None = None
     saved_event_count: int = 0
+    task_failure: tuple[float, str] | None = None
+    """The Unix time and the reason of the last exception of an optional task in this term."""
 
 
 class ChainTerm(Struct, frozen=True, array_like=True):

@@ -26,6 +26,8 @@ _spawned_tasks: set[asyncio.Task[None]] = set()
 class FaultBoundary:
     def __init__(self, subject: str, redact: Callable[[str], str] = str) -> None:
         """`subject` starts the reason's sentence. `redact` removes secrets from one line of text."""
+        self.last_failure: tuple[float, str] | None = None
+        """Its Unix time and reason."""
         self._subject = subject
         self._redact = redact
         self._reason = ""
@@ -49,6 +51,7 @@ class FaultBoundary:
             cause = get_first_error(error)
             reason = self._redact(f"{self._subject} failed and restarts: {type(cause).__name__}: {cause}")
             self.set_failure(reason[:MAX_REASON_LENGTH], self._backoff_seconds)
+            self.last_failure = time.time(), self._reason
             lines = "".join(traceback.format_exception(error)).splitlines()
             logger.error(
                 "%s (backoff %g s)\n%s", reason, self._backoff_seconds, "\n".join(map(self._redact, lines))

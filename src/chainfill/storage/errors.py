@@ -24,3 +24,8 @@ class MissingObjectError(ObjectStoreError):
 
 class CorruptObjectError(ObjectStoreError):
     """The stored bytes do not have the checksum that the record gives."""
+
+
+def is_storage_error(message: str) -> bool:
+    """Tell whether `message` is that of an `ObjectStoreError`, as a worker of any release reports it."""
+    return message.startswith("object ")

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
+from typing import Any
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.derived.activation import would_lower_frontier
@@ -33,6 +34,8 @@ MAX_CONCURRENT_REQUESTS = 16
 MAX_ENTRY_OPERATIONS = 16
 
 FetcherFactory = Callable[[TimelineSpec, DerivedReader], RowFetcher]
+TaskRunner = Callable[[str, Callable[[], Coroutine[Any, Any, None]]], Coroutine[Any, Any, None]]
+"""See `OptionalTasks.run_task`."""
 
 
 class DerivedDriver:
@@ -44,8 +47,10 @@ class DerivedDriver:
         create_fetcher: FetcherFactory,
         has_backlog: Callable[[], bool],
         save_failures: Callable[[RepairRequest, Sequence[str]], Awaitable[None]],
+        run_optional_task: TaskRunner = lambda _, run: run(),
     ) -> None:
         """`save_failures` takes what an operator's repair could not fetch again."""
+        self._run_optional_task = run_optional_task
         self._save_failures = save_failures
         self._damage_reasons: dict[RepairRequest, str] = {}
         self._replica = replica
@@ -65,8 +70,9 @@ class DerivedDriver:
         self._is_running = False
 
     async def run(self) -> None:
+        """It can run again after an exception."""
         try:
-            async with self._tasks:
+            async with asyncio.TaskGroup() as self._tasks:
                 self._is_running = True
                 self._tasks.create_task(self._commit_operations())
                 while True:
@@ -77,6 +83,7 @@ class DerivedDriver:
             self._is_running = False
             if self._context is not None:
                 self._context.scanner.close()
+            self._context, self._runners, self._repairs, self._operations = None, {}, {}, []
 
     def handle_commit(self) -> None:
         if self._runners or self._repairs:
@@ -111,7 +118,8 @@ class DerivedDriver:
             self._update_runners()
             repair = self._repair_object if request.object_key else self._repair_range
             self._repairs[request] = self._tasks.create_task(repair(request))
-        return request in self._repairs and self._repairs[request].done()
+        task = self._repairs.get(request)
+        return task is not None and task.done() and not task.cancelled() and task.exception() is None
 
     def finish_repair(self, request: RepairRequest) -> None:
         self._damage_reasons.pop(request, None)
@@ -183,7 +191,10 @@ class DerivedDriver:
         for key in specs.keys() - self._runners.keys():
             context = self._context = self._context or self._create_context()
             runner = TimelineRunner(context, specs[key], self._create_fetcher(specs[key], context.reader))
-            self._runners[key] = runner, self._tasks.create_task(runner.run())
+            task = self._tasks.create_task(
+                self._run_optional_task(f"fetch of {runner.spec.label}", runner.run)
+            )
+            self._runners[key] = runner, task
 
     def _create_context(self) -> RunnerContext:
         return RunnerContext(

@@ -164,6 +164,9 @@ class HeadDriver:
         for poller in self._pollers:
             poller.retry_after_outage(source)
 
+    def has_header(self, number: int) -> bool:
+        return self._follower.tree.has_number(number)
+
     def has_rejected_branch(self) -> bool:
         """Whether an endpoint shows blocks that contradict the stored ones."""
         choice = self._follower.choice

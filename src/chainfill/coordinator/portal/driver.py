@@ -82,8 +82,11 @@ class PortalDriver:
     async def run(self) -> None:
         while self._portal is not None or self._saved.served_ranges:
             is_starting = self._portal is not None and self._state.backfill_end_block is None
-            with contextlib.suppress(MetadataUnavailableError):
-                await self._update_use()
+            try:
+                with contextlib.suppress(MetadataUnavailableError):
+                    await self._update_use()
+            finally:
+                self._release_endpoints()
             self._planner.is_awaited = is_starting and self._use == "idle" and not self._planner.blocks
             await asyncio.sleep(TICK_SECONDS if is_starting else IDLE_TICK_SECONDS)
 

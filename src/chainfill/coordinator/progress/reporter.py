@@ -16,7 +16,7 @@ from chainfill.metastore.coverage import select_sources
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.progress import ChainProgress
 from chainfill.model.config.model import MAX_BLOCK
-from chainfill.protocol import TaskStatus
+from chainfill.protocol import Task, TaskStatus
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.errors import RpcError
@@ -46,6 +46,8 @@ class ProgressReporter:
     ) -> None:
         self.saved_events = RateMeter()
         self.get_assurance_warning: Callable[[], str | None] = lambda: None
+        self.on_status: Callable[[Task, TaskStatus, TaskStatus], None] = lambda *_: None
+        """Gets a task, its previous status and its new one."""
         self._name = client.chain.definition.name
         self._state = state
         self._leases = scheduler.leases
@@ -77,6 +79,7 @@ class ProgressReporter:
             self._estimator = BackfillEstimator(self._state)
         lease = self._leases[status.task_id]
         self._estimator.record_status(lease.task, lease.status, status)
+        self.on_status(lease.task, lease.status, status)
 
     def get_progress(self) -> ChainProgress:
         now, leases = time.monotonic(), self._leases.values()

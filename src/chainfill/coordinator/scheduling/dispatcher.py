@@ -493,7 +493,9 @@ class Dispatcher:
             if not self._sessions:
                 served.chain.stall_detector.record_failure("no worker is connected to the leader", now)
             elif error is not None:
-                served.chain.stall_detector.record_failure(f"no worker can save segments: {error}", now)
+                served.chain.stall_detector.record_failure(
+                    f"no worker can save segments: {error}", now, is_fetch=False
+                )
 
 
 def _finish_commit(

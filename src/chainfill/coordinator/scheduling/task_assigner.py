@@ -109,7 +109,7 @@ class TaskAssigner:
             owner = self._owners[task_id]
             logger.warning("Worker %s does not save the lowest range; moving it", owner.name)
             reason = f"segments cannot be saved: {owner.error or 'the storage does not answer'}"
-            self.chain.stall_detector.record_failure(reason, now, SAVE_TIMEOUT_SECONDS)
+            self.chain.stall_detector.record_failure(reason, now, SAVE_TIMEOUT_SECONDS, is_fetch=False)
             self.cancel_task(task_id)
         return owners
 

@@ -90,18 +90,25 @@ class TimestampDriver:
         self._is_running = False
 
     async def run(self, start_derived_request: Callable[[TimestampRequest], None]) -> None:
-        async with self._tasks:
-            self._is_running = True
-            self._tasks.create_task(self._fetcher.run())
-            self._tasks.create_task(self._genesis_check.run())
-            self._tasks.create_task(self._complete_pages())
-            self._tasks.create_task(self._limit_recent_timestamps())
-            async for request in receive_timestamp_requests(self._replica.store, self._replica.chain_key):
-                if request.timeline_key:
-                    start_derived_request(request)
-                elif request not in self._requests and len(self._requests) < MAX_CONCURRENT_REQUESTS:
-                    self._requests.add(request)
-                    self._tasks.create_task(self._serve_request(request))
+        """It can run again after an exception."""
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                self._is_running = True
+                self._tasks.create_task(self._fetcher.run())
+                self._tasks.create_task(self._genesis_check.run())
+                self._tasks.create_task(self._complete_pages())
+                self._tasks.create_task(self._limit_recent_timestamps())
+                async for request in receive_timestamp_requests(self._replica.store, self._replica.chain_key):
+                    if request.timeline_key:
+                        start_derived_request(request)
+                    elif request not in self._requests and len(self._requests) < MAX_CONCURRENT_REQUESTS:
+                        self._requests.add(request)
+                        self._tasks.create_task(self._serve_request(request))
+        finally:
+            self._is_running = False
+            self._requested_blocks.clear()
+            self._requests.clear()
+            self._repairs.clear()
 
     def update_repair(self, request: RepairRequest) -> bool:
         """Start the repair of the timestamps if it is new. Return whether it is complete."""

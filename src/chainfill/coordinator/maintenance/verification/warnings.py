@@ -9,6 +9,11 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition, Endpoint
 from chainfill.protocol import VerificationMethod
+from chainfill.storage.errors import is_storage_error
+
+STORAGE_REMEDY = (
+    "Its segment cannot be read: restore the access to the storage, or `chainfill drain` a lost node"
+)
 
 
 def explain_stall(
@@ -21,6 +26,8 @@ def explain_stall(
         if (level := definition.required_level) and (
             cause := _explain_missing_level(state, planner, endpoints, definition, level)
         ):
+            if cause.endswith(STORAGE_REMEDY):
+                return cause
             return (
                 f'{cause}. Add an endpoint that can verify it to rpc_urls, or lower required_assurance from "'
                 f'{level.name.lower()}"'
@@ -97,6 +104,8 @@ def _explain_missing_level(
         return f"block {number} cannot be {level.name.lower()} (its receipts contradict its receiptsRoot)"
     passes = planner.block_checks if level is AssuranceLevel.PROVEN else planner.rechecks
     causes = {endpoints[item.endpoint_index].label: _explain_pass(planner, item, number) for item in passes}
+    if error := next(filter(is_storage_error, filter(None, causes.values())), None):
+        return f"block {number} cannot be {level.name.lower()} ({error}). {STORAGE_REMEDY}"
     if not (all(causes.values()) or any(item.undecided.overlaps(number, number) for item in passes)):
         return None
     details = "; ".join(f"{label}: {cause}" for label, cause in causes.items() if cause)

@@ -1,0 +1,154 @@
+"""What the status says about whole deployments in virtual time. test_status_truth.py runs each case.
+
+`python -m tests.end_to_end.status_cases` reads names of cases from stdin, and runs each in a fork.
+"""
+
+# ruff: noqa: E402
+from tests.scenarios.virtual_time import install_clock
+
+install_clock()
+
+import asyncio
+import gc
+import json
+import os
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+from unittest import mock
+
+from benchmarks import virtual_processes
+from chainfill.coordinator.derived.runner import TimelineRunner
+from chainfill.coordinator.head.linker import Linker
+from chainfill.coordinator.maintenance.scrubbing import Scrubber
+from chainfill.storage import ObjectStoreError
+from chainfill.worker.tasks.runner import TaskRunner
+from chainfill.worker.tasks.verification.runner import VerificationRunner
+from tests.promises.derived import add_derived_config
+from tests.scenarios.__main__ import seed_generators
+
+
+class Deployment:
+    def __init__(self, directory, profile="small", scale=0.1, edit_config=str, **settings):
+        """`settings` are the simulator's, with `__` for the dot."""
+        settings = {key.replace("__", "."): value for key, value in settings.items()}
+        simulator = virtual_processes.VirtualSimulator(directory, profile, settings, seed=1, scale=scale)
+        simulator.config_path.write_text(edit_config(simulator.config_path.read_text()))
+        self.chain = simulator.chain
+        self.indexer = virtual_processes.VirtualIndexer(simulator.config_path, directory, worker_count=1)
+        self.indexer.start()
+
+    def read_statuses(self, max_seconds, is_last=lambda _: False):
+        """Return one for each second."""
+        statuses = []
+        while len(statuses) < max_seconds and not (statuses and is_last(statuses[-1])):
+            time.sleep(1)
+            statuses.append(self.indexer.api.get_status())
+        return statuses
+
+    def wait_for_state(self, state, max_seconds):
+        status = self.read_statuses(max_seconds, lambda item: item["state"] == state)[-1]
+        assert status["state"] == state, status
+        return status
+
+
+def add_derived_tables(config):
+    return add_derived_config(config).partition("[views.")[0]
+
+
+def delay_method(owner, name):
+    """Return an event, before which each call of the method waits."""
+    method, is_released = getattr(owner, name), asyncio.Event()
+
+    async def call_method(*arguments):
+        await is_released.wait()
+        return await method(*arguments)
+
+    setattr(owner, name, call_method)
+    return is_released
+
+
+def check_hang(directory, owner, name, stage):
+    is_released, deployment = delay_method(owner, name), Deployment(directory)
+    assert stage in deployment.wait_for_state("stalled", 45)["stall_reason"]
+    # New blocks are saved and finalized meanwhile.
+    assert all(status["state"] == "stalled" for status in deployment.read_statuses(200))
+    is_released.set()
+    deployment.wait_for_state("live", 20)
+
+
+def check_hanging_fetch_has_a_reason(directory):
+    check_hang(directory, TaskRunner, "run", "waits for the workers' fetch")
+
+
+def check_hanging_recheck_has_a_reason(directory):
+    check_hang(directory, VerificationRunner, "run", "waits for the workers' recheck")
+
+
+def check_hanging_follower_has_a_reason(directory):
+    check_hang(directory, Linker, "fetch_block_headers", "waits for the leader's read of new blocks")
+
+
+def check_unreachable_segment_is_not_blamed_on_an_endpoint(directory):
+    error = ObjectStoreError("segment", "no copy is reachable")
+    with mock.patch.object(VerificationRunner, "_compare_blocks", side_effect=error):
+        deployment = Deployment(directory)
+        deployment.wait_for_state("stalled", 45)
+        reasons = {status["stall_reason"] for status in deployment.read_statuses(120)}
+    assert all("no copy is reachable" in reason and "rpc_urls" not in reason for reason in reasons), reasons
+    deployment.wait_for_state("live", 40)
+
+
+def check_watermark_that_falls_behind_has_a_reason(directory):
+    deployment = Deployment(directory, chain__block_time=0.25, chain__finality_depth=1_900)
+    deployment.wait_for_state("live", 60)
+    deployment.chain.post("provider", requests_per_second=6)
+    statuses = deployment.read_statuses(300)
+    assert statuses[-1]["head_block"] - statuses[-1]["watermark"] > 200
+    assert sum(bool(status["stall_reason"]) for status in statuses[100:]) > 180
+    deployment.chain.post("provider", requests_per_second=None)
+    deployment.wait_for_state("live", 200)
+
+
+def check_failing_optional_tasks_do_not_restart_the_head(directory):
+    run_timeline = TimelineRunner.run
+
+    async def fail_calls(runner):
+        if runner.spec.call:
+            raise KeyError("planted")
+        await run_timeline(runner)
+
+    TimelineRunner.run, Scrubber.run = fail_calls, mock.AsyncMock(side_effect=KeyError("planted"))
+    deployment = Deployment(directory, scale=0.01, edit_config=add_derived_tables)
+    deployment.wait_for_state("live", 30)
+    statuses = deployment.read_statuses(120)
+    assert {status["state"] for status in statuses} == {"live"}
+    assert "planted" in statuses[-1]["last_error"]
+    assert statuses[-1]["transaction_frontier"] >= statuses[-1]["watermark"] - 2
+
+
+def run_case(name):
+    seed_generators(1)
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            globals()[name](Path(directory))
+        except Exception:
+            return traceback.format_exc()
+    return None
+
+
+def main():
+    virtual_processes.prepare_process(logs_calls=False)
+    gc.freeze()
+    for name in sys.stdin:
+        if (pid := os.fork()) == 0:
+            print(json.dumps(run_case(name.strip())), flush=True)
+            os._exit(0)
+        if exit_status := os.waitpid(pid, 0)[1]:
+            print(json.dumps(f"the process has ended with status {exit_status}"), flush=True)
+
+
+if __name__ == "__main__":
+    main()
