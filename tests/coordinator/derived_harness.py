@@ -57,14 +57,16 @@ def compute_hash(*values):
     return hashlib.sha256(repr(values).encode()).digest()
 
 
-def build_definition(contracts=CONTRACTS[:2], events=(PAID,), fields=("from",), has_pool=True):
+def build_definition(
+    contracts=CONTRACTS[:2], events=(PAID,), fields=("from",), has_pool=True, timings=TIMINGS
+):
     """`Token` has a table for each timing, and `Pool` only transaction fields."""
     text = f"[sources.Token]\nevents = {list(events)}\ntransaction_fields = {list(fields)}\n"
     text += f"chains.test.addresses = {list(map(format_hex, contracts))}\n"
     if has_pool:
         text += f'[sources.Pool]\nevents = ["{PAID}"]\ntransaction_fields = ["from"]\n'
         text += f'chains.test.addresses = ["{format_hex(CONTRACTS[3])}"]\n'
-    for timing in TIMINGS:
+    for timing in timings:
         text += (
             f'[calls.{timing}]\nsource = "Token"\nevent = "Paid"\narguments = ["owner"]\nat = "{timing}"\n'
         )

@@ -10,7 +10,7 @@ import pytest
 from chainfill.coordinator.derived import driver, refetching, runner
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import get_frontier, get_timeline, list_timeline_specs
-from chainfill.metastore.manifest import BlockId, RecordKind, RemoveRecords, Rollback
+from chainfill.metastore.manifest import BlockId, ChangeReason, RecordKind, RemoveRecords, Rollback
 from chainfill.metastore.operations import (
     ChildSetChange,
     DiscardDerivedRows,
@@ -373,12 +373,87 @@ async def test_repair_above_a_gap_gives_no_key_a_second_row(leader, monkeypatch,
     await leader.check_rows()
 
 
+async def test_source_that_loses_and_gains_logs_copies_its_transaction_fields(filled_leader):
+    await filled_leader.apply_definition(build_definition([CONTRACTS[0], b"\x99" * 20]))
+    assert filled_leader.driver.get_stall_reason() is None
+    await filled_leader.check_rows()
+
+
+async def test_source_that_gains_pruned_transactions_copies_its_other_fields_after_the_switch(filled_leader):
+    await filled_leader.apply_definition(build_definition([CONTRACTS[0], CONTRACTS[2]]))
+    assert "is pruned" in filled_leader.driver.get_stall_reason()
+    await filled_leader.start()
+    filled_leader.provider.refuses_old_blocks = False
+    await filled_leader.check_rows()
+
+
+async def test_source_that_is_fetched_with_another_numbering_gets_no_wrong_field(
+    filled_leader,
+):
+    provider = filled_leader.provider
+    for logs in provider.blocks:
+        logs[:] = [
+            replace(log, transaction_index=index, log_index=index) for index, log in enumerate(reversed(logs))
+        ]
+    provider.refuses_old_blocks, provider.saved_values = False, set()
+    await filled_leader.apply_definition(build_definition([*CONTRACTS[1:3]], has_pool=False))
+    spec = list_timeline_specs(filled_leader.state.query_definition)[0]
+    await filled_leader.wait_until(
+        lambda: get_frontier(filled_leader.state.derived, [spec], BLOCK_COUNT) == BLOCK_COUNT
+    )
+    assert await filled_leader.read_rows(spec) == filled_leader.list_expected_rows(spec)
+
+
 @pytest.mark.parametrize(
     "filled_leader",
     [pytest.param(4, marks=mark_known_issue("Transaction fields of format 4 have no checksum")), 5],
     indirect=True,
 )
-async def test_source_that_loses_and_gains_logs_copies_its_transaction_fields(filled_leader):
-    await filled_leader.apply_definition(build_definition([CONTRACTS[0], b"\x99" * 20]))
+async def test_lost_segment_that_returns_with_a_corrected_log_keeps_its_transaction_fields(filled_leader):
+    logs = filled_leader.provider.blocks[number := find_block(filled_leader)]
+    known = next(
+        log for log in logs if log.address in CONTRACTS[:2] and log.topics[0] == parse_signature(PAID).topic0
+    )
+    logs[:] = [replace(log, data=b"\1") if log is known else log for log in logs]
+    await filled_leader.repair_records(number, is_lost=True)
+    spec = list_timeline_specs(filled_leader.state.query_definition)[0]
+    await filled_leader.wait_until(
+        lambda: (
+            filled_leader.driver.get_stall_reason()
+            or get_frontier(filled_leader.state.derived, [spec], BLOCK_COUNT) == BLOCK_COUNT
+        )
+    )
     check_expected(filled_leader.driver.get_stall_reason() is None, "stored fields are requested again")
-    await filled_leader.check_rows()
+
+
+async def test_repair_of_a_range_above_a_fallen_watermark_rolls_back_only_to_its_start(leader):
+    await leader.index_history(build_definition(), 100)
+    state, specs = leader.state, list_timeline_specs(leader.state.query_definition)[:3]
+    stored = [await leader.read_rows(spec) for spec in specs]
+    [record] = state.get_records(RecordKind.EVENTS, 1, 1)
+    state.apply(state.sequence + 1, [RemoveRecords((record.id,))])
+    leader.provider.salt, position = 1, state.get_snapshot(state.query_definition).feed_position
+
+    repair = asyncio.create_task(leader.repair_derived_rows(20, 30))
+    await asyncio.sleep(0.1)
+    await leader.fetch_missing_logs()
+
+    assert await repair == []
+    for spec, old_rows in zip(specs, stored, strict=True):
+        rows = zip(old_rows, leader.list_expected_rows(spec), strict=True)
+        assert await leader.read_rows(spec) == [new if 20 <= old[0] <= 30 else old for old, new in rows]
+    changes = list(state.feed.list_changes(position))
+    assert {change.reason for change in changes} == {ChangeReason.REPAIR}
+    assert min(change.ancestor_block for change in changes) == 19
+
+
+async def test_ordered_table_that_returns_after_a_repair_of_its_unused_rows_is_exact(leader):
+    await leader.index_history(definition := build_definition(), 100)
+    [spec] = (item for item in list_timeline_specs(definition) if item.label == "calls.first_event")
+    await leader.apply_definition(build_definition(timings=()))
+    await leader.repair_derived_rows(20, 30)
+    assert leader.state.derived[spec.key].ranges == ((0, 19), (31, 100))
+
+    await leader.apply_definition(definition)
+
+    await leader.check_rows()

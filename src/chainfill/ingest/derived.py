@@ -1,7 +1,7 @@
 """What the fetchers of transaction fields and of contract calls have in common."""
 
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -24,6 +24,8 @@ class RowOrigin(NamedTuple):
     timeline: DerivedTimeline
     shared_source_mask: int = 0
     """See `compute_shared_source_mask`. A row without a checksum applies only to the logs of these."""
+    scan_logs: Callable[[int, int], AsyncGenerator[LogBatch]] | None = None
+    """Yields for a block range the logs to which queries join these rows. None if no config does."""
 
     async def read_rows(self, reader: DerivedReader, logs: LogBatch) -> pa.Table | None:
         """Return the readable rows in the blocks of `logs`, with their checksums."""

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from chainfill.metastore.derived import (
     TimelineSpec,
     find_changed_blocks,
     get_timeline,
+    get_transaction_spec,
     list_origins,
     list_timeline_specs,
 )
@@ -252,12 +254,9 @@ class TimelineRunner:
         if self._lacks_earlier_rows(ranges[0][0]):
             return None
         spec = next(item for item in list_timeline_specs(definition) if item.key == self.spec.key)
-        events = [spec.call.event.signature] if spec.call else []
-        event_filter = build_event_filter(definition, sources=spec.source_names, events=events)
-        event_filter, limit = replace(event_filter, needs_timestamps=False), self._sizer.log_count
-        logs, ranges = LogBatch.empty(), ranges[:MAX_STEP_RANGE_COUNT]
+        logs, ranges, limit = LogBatch.empty(), ranges[:MAX_STEP_RANGE_COUNT], self._sizer.log_count
         for blocks in ranges:
-            scan = self._context.scanner.scan(snapshot, event_filter, ScanRange(*blocks, False, None))
+            scan = self._scan_logs(snapshot, spec, *blocks)
             async with contextlib.aclosing(scan):
                 async for batch in scan:
                     logs = LogBatch.concatenate([logs, batch])
@@ -268,6 +267,15 @@ class TimelineRunner:
                         kept = [(first, min(last, end)) for first, last in ranges if first <= end]
                         return _Step(snapshot, fetch_epoch, kept, logs.slice_blocks(0, end))
         return _Step(snapshot, fetch_epoch, ranges, logs)
+
+    def _scan_logs(
+        self, snapshot: Snapshot, spec: TimelineSpec, first_block: int, last_block: int
+    ) -> AsyncGenerator[LogBatch]:
+        """`spec` is one of the snapshot's definition."""
+        events = [spec.call.event.signature] if spec.call else []
+        event_filter = build_event_filter(snapshot.definition, sources=spec.source_names, events=events)
+        scan_range = ScanRange(first_block, min(last_block, snapshot.watermark or 0), False, None)
+        return self._context.scanner.scan(snapshot, replace(event_filter, needs_timestamps=False), scan_range)
 
     def _claim_blocks(self, ranges: Ranges) -> None:
         for blocks in ranges:
@@ -341,13 +349,33 @@ class TimelineRunner:
         return rows
 
     def _list_origins(self, step: _Step) -> list[RowOrigin]:
+        blocks = step.ranges[0][0], step.ranges[-1][1]
         return [
             RowOrigin(
-                item, compute_shared_source_mask(self._state, step.snapshot.definition, self.spec, item)
+                item,
+                compute_shared_source_mask(self._state, step.snapshot.definition, self.spec, item),
+                self._find_log_scan(item, *blocks),
             )
             for item in list_origins(step.snapshot.derived, self.spec)
-            if item.get_pages(step.ranges[0][0], step.ranges[-1][1])
+            if item.get_pages(*blocks)
         ]
+
+    def _find_log_scan(
+        self, origin: DerivedTimeline, first_block: int, last_block: int
+    ) -> Callable[[int, int], AsyncGenerator[LogBatch]] | None:
+        """See `RowOrigin.scan_logs`. None for a timeline that is retired, or has just changed."""
+        state = self._state
+        for definition in (*state.query_definitions, *state.previous_definitions.values()):
+            if (
+                (spec := get_transaction_spec(definition)) is not None
+                and spec.identity == origin.identity
+                and get_timeline(state.derived, spec).get_pages(first_block, last_block)
+                == origin.get_pages(first_block, last_block)
+                and (watermark := state.get_watermark(definition)) is not None
+                and watermark >= first_block
+            ):
+                return partial(self._scan_logs, state.get_snapshot(definition), spec)
+        return None
 
     async def _commit_rows(self, step: _Step, rows: pa.Table | None, are_changed: bool = False) -> bool:
         objects = self._state.objects

@@ -1,5 +1,6 @@
 """Builds the rows of a transaction timeline, from what is known already and else from the endpoints."""
 
+import contextlib
 from collections.abc import Sequence
 from itertools import groupby
 from operator import attrgetter
@@ -18,7 +19,8 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.rows import build_schema, find_rows
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
-from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader
+from chainfill.storage import ObjectStoreError
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader, remove_checksums
 
 MAX_UNSAVED_COUNT = 100_000
 
@@ -86,6 +88,8 @@ class TransactionFetcher:
         """`is_unique` tells whether a log's transaction index has only one hash."""
         if (rows := await origin.read_rows(self._reader, logs)) is None:
             return
+        if not (logs.source_mask & np.uint64(origin.shared_source_mask)).all():
+            rows = await _add_missing_checksums(origin, rows, logs)
         indexes = find_rows(rows, logs)
         is_divided = np.append(rows["log_index"].to_numpy(), 0) > 0
         is_unique = is_unique & ~is_divided[indexes] & ~is_divided[indexes + 1]
@@ -108,6 +112,24 @@ class TransactionFetcher:
                 for transaction in items:
                     if (receipt := receipts.take_result(chain_name, transaction.hash)) is not None:
                         read_receipt(receipt, transaction)
+
+
+async def _add_missing_checksums(origin: RowOrigin, rows: pa.Table, logs: LogBatch) -> pa.Table:
+    """Compute the checksums of format 4 rows in the blocks of `logs`, from their own stored logs."""
+    column = rows[CHECKSUM_FIELD.name]
+    if origin.scan_logs is None or not column.null_count:
+        return rows
+    checksums, is_missing = column.fill_null(0).to_numpy().copy(), column.is_null().to_numpy().copy()
+    scan = origin.scan_logs(logs.block_number.item(0), logs.block_number.item(-1))
+    with contextlib.suppress(ObjectStoreError):  # An endpoint may still serve the fields.
+        async with contextlib.aclosing(scan):
+            async for batch in scan:
+                indexes = find_rows(rows, batch)
+                selected = np.flatnonzero((indexes >= 0) & is_missing[indexes])
+                hashes = batch.block_hash[selected], batch.transaction_hash[selected]
+                checksums[indexes[selected]] = compute_input_checksums(*hashes)
+                is_missing[indexes[selected]] = False
+    return remove_checksums(rows).append_column(CHECKSUM_FIELD, pa.array(checksums, mask=is_missing))
 
 
 def _find_checksums(rows: pa.Table, logs: LogBatch, checksums: NDArray[np.uint32]) -> NDArray[np.int64]:
