@@ -118,6 +118,11 @@ class ProcessSettings:
     config_warning_path: Path | None = None
     """Where the supervisor says how the node's file differs from the stored config."""
 
+    @property
+    def data_directory(self) -> Path | None:
+        """Of the command that has started the process."""
+        return None if self.config_warning_path is None else self.config_warning_path.parent
+
     def read_config_warning(self) -> str | None:
         try:
             return self.config_warning_path.read_text("utf-8") or None if self.config_warning_path else None

@@ -30,8 +30,8 @@ async def test_status_has_the_event_count_while_a_segment_is_missing(tmp_path, m
         assert status["event_count"] == len(leader.list_events(0, 50))
 
 
-@mark_known_issue("A restore activates every key that was active in the backup")
-async def test_key_that_was_revoked_after_a_backup_is_not_active_after_its_restore(tmp_path):
+@mark_known_issue("Only the data directories know of a revocation after the backup")
+async def test_revoked_key_is_not_active_after_a_restore_without_any_data_directory(tmp_path):
     async with create_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
         await keys.create_key(store, "leaked", 100, 100)
         backup = await create_backup(store)

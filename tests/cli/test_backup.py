@@ -1,12 +1,21 @@
 """`chainfill backup` and `chainfill restore` for `chainfill run`."""
 
+import contextlib
 import shutil
+from functools import partial
+from http.client import IncompleteRead
 
 import pytest
 
+from chainfill.api.auth import keys
 from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.cli.store_access import run_on_store
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.files import clear_directory
+from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.http import HttpError
 from chainfill.testbed.verification import digest_range
+from chainfill.testbed.waiting import wait_until
 from tests.harness.configs import disable_block_check, edit_config
 from tests.harness.ground_truth import assert_matches_ground_truth
 
@@ -71,3 +80,59 @@ def test_backup_replaces_only_a_backup_and_never_with_an_empty_store(testbed, si
         back_up_metadata(path, indexer.data_directory)
     assert path.read_bytes() == content
     restore_metadata(path, indexer.data_directory)
+
+
+@pytest.mark.parametrize("is_restored_elsewhere", [False, True])
+def test_key_that_was_revoked_after_the_backup_stays_revoked(testbed, simulator, is_restored_elsewhere):
+    """Only the API server learns of the revocation, as on another node than that of `keys revoke`."""
+    indexer, path = testbed.start_indexer(simulator.config_path), testbed.directory / "metadata.backup"
+    data_directory = indexer.data_directory
+    tokens = {
+        name: run_on_store(
+            data_directory, partial(keys.create_key, name=name, requests_per_second=99, max_streams=1)
+        )
+        for name in ("leaked", "kept")
+    }
+    back_up_metadata(path, data_directory)
+    run_on_store(data_directory, partial(keys.revoke_key, name="leaked"))
+    wait_until(lambda: list(data_directory.glob("revoked_keys/" + "?" * 64)), "the revocation's file")
+    indexer.stop()
+    shutil.rmtree(data_directory / "metadata")
+
+    with contextlib.ExitStack() as stack:
+        if is_restored_elsewhere:
+            moved_path = (data_directory / "revoked_keys").rename(testbed.directory / "revoked_keys")
+            stack.callback(moved_path.rename, data_directory / "revoked_keys")
+        restore_metadata(path, data_directory)
+
+    assert run_on_store(data_directory, keys.list_keys)[0].revoked != is_restored_elsewhere
+    api = indexer.start(wait=False).api
+    wait_until(ApiClient(api.url, api.chain, tokens["kept"]).get_status, "a status")
+    with pytest.raises(HttpError, match="revoked"):
+        ApiClient(api.url, api.chain, tokens["leaked"]).get("events")
+    assert [key.revoked for key in run_on_store(data_directory, keys.list_keys)] == [True, False]
+
+
+def test_segments_that_were_pruned_after_the_backup_are_fetched_again(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_count": 100_000, "chain.event_count": 20_000})
+    indexer, path = testbed.start_indexer(simulator.config_path), testbed.directory / "metadata.backup"
+    indexer.wait_for_head()
+    back_up_metadata(path, indexer.data_directory)
+    indexer.stop()
+    shutil.rmtree(indexer.data_directory / "metadata")
+    for name in "objects", "cache":
+        clear_directory(indexer.data_directory / name)
+
+    restore_metadata(path, indexer.data_directory)
+
+    last_block = indexer.start().wait_for_head()["finalized_block"]
+
+    def read_digest():
+        """A read reports the first segment that it finds missing."""
+        with contextlib.suppress(HttpError, IncompleteRead):
+            return digest_range(indexer.api, (0, last_block)).hex
+
+    assert (
+        wait_until(read_digest, "all events", 120)
+        == simulator.chain.get("truth", to_block=last_block)["digest"]
+    )

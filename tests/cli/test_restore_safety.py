@@ -138,7 +138,7 @@ async def test_restore_lists_active_keys_and_drops_prune_requests(tmp_path, caps
 
     await asyncio.to_thread(restore_metadata, path, data_directory)
 
-    assert "revoked after the backup: 'leaked'. " in capsys.readouterr().out
+    assert "are active: 'leaked'. " in capsys.readouterr().out
     async with await open_metadata_store(get_embedded_locations(data_directory).metadata) as store:
         assert await list_prune_requests(store) == []
 

@@ -186,7 +186,9 @@ class Context:
         """By name. Replaced when the config changes."""
         self.progress = ProgressCache(store)
         self.replica_probe = ReplicaProbe(settings, blobs.objects)
-        self.access = AccessControl(settings, config, self.shared_directory / "quotas")
+        self.access = AccessControl(
+            settings, config, self.shared_directory / "quotas", settings.data_directory
+        )
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.admission = AdmissionControl(self.shared_directory, settings.api_process_count)
         self.filters = FilterStore(self.shared_directory / "filters")

@@ -136,7 +136,7 @@ def restore_metadata(
     """Load a backup into an empty metadata store. Start `cluster` or `node` with --stores-only first."""
     import asyncio
 
-    from chainfill.api.auth.keys import list_keys
+    from chainfill.api.auth.revocations import synchronize_revocations
     from chainfill.metastore.backup import Backup, BackupError, begin_restore, finish_restore
     from chainfill.metastore.connect import create_metadata_store
     from chainfill.storage.segment_backup import list_blobs, pin_objects
@@ -173,14 +173,15 @@ def restore_metadata(
             namespaces = await pin_objects(backup, locations.objects, restore.deployment_id)
             errors = await _restore_segments(backup, segment_directory, locations.objects)
             await finish_restore(store, restore, backup, namespaces)
-            return errors, [key.name for key in await list_keys(store) if not key.revoked]
+            keys = await synchronize_revocations(store, data_directory)
+            return errors, [key.name for key in keys if not key.revoked]
 
     errors, key_names = asyncio.run(write_store())
     print(f"Restored {len(backup.items):,} metadata items from {path}.")
     if key_names:
         print(
-            "These API keys are active, even if they were revoked after the backup: "
-            f"{', '.join(map(repr, key_names))}. Revoke those again with `chainfill keys revoke NAME`."
+            f"These API keys are active: {', '.join(map(repr, key_names))}. If one was revoked after the "
+            "backup, and no node has kept its data directory, run `chainfill keys revoke NAME` again."
         )
     else:
         print("The backup has no active API key. Keys that were created after it are lost.")

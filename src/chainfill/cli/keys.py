@@ -77,8 +77,10 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
 def revoke_key(name: str, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
     """Revoke a key and end its requests, exports and streams."""
     from chainfill.api.auth import keys
+    from chainfill.api.auth.revocations import synchronize_revocations
 
     run_on_store(data_directory, lambda store: keys.revoke_key(store, name))
+    run_on_store(data_directory, lambda store: synchronize_revocations(store, data_directory))
     if leases := run_on_store(data_directory, keys.wait_for_servers):
         raise ChainfillError(_describe_unconfirmed_change(leases, "accept this key"))
     print(f"Revoked the key {name!r}.")

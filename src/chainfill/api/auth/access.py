@@ -16,7 +16,8 @@ from urllib.parse import urlsplit
 
 from aiohttp import web
 
-from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token, list_keys
+from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token
+from chainfill.api.auth.revocations import synchronize_revocations
 from chainfill.api.responses import LARGE_RESPONSE_BYTES, RateLimitedError, UnauthorizedError
 from chainfill.api.shared_memory import map_shared_file
 from chainfill.metastore.key_leases import READ_LEASE_SECONDS
@@ -189,7 +190,14 @@ def _create_unread_error() -> UnavailableError:
 
 
 class AccessControl:
-    def __init__(self, settings: ProcessSettings, config: ApiConfig, quota_path: Path) -> None:
+    def __init__(
+        self,
+        settings: ProcessSettings,
+        config: ApiConfig,
+        quota_path: Path,
+        data_directory: Path | None = None,
+    ) -> None:
+        self._data_directory = data_directory
         self._config = config
         self._is_loopback = is_loopback(settings.bind_host)
         self._local_digest = hash_token(settings.local_api_key) if settings.local_api_key else None
@@ -215,9 +223,7 @@ class AccessControl:
         start_time = read_boot_clock()
         revision = await store.get(REVISION_KEY)
         if revision != self.revision:
-            keys = await list_keys(store)
-            # An empty store that awaits a restore has no keys either.
-            await store.check_store_id()
+            keys = await synchronize_revocations(store, self._data_directory)
             self._clients = {key.digest: Client(f"key {key.id}", key) for key in keys if not key.revoked}
             self.key_count = len(keys)
             self.revision = revision

@@ -83,6 +83,10 @@ async def revoke_key(store: MetadataStore, name: str) -> None:
     await _write_key(store, build_key)
 
 
+async def save_revocation(store: MetadataStore, key: ApiKey) -> None:
+    await _write_key(store, lambda _: msgspec.structs.replace(key, revoked=True))
+
+
 async def wait_for_servers(store: MetadataStore) -> dict[str, KeyLease]:
     """Wait until all API processes apply the stored keys. Return the leases of those that still may not."""
     deadline = time.monotonic() + CONFIRMATION_TIMEOUT_SECONDS
