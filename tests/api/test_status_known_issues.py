@@ -1,5 +1,7 @@
 """Expected failures of docs/known-issues.md in the status and the restore."""
 
+import pytest
+
 from chainfill.api.auth import keys
 from chainfill.metastore.backup import create_backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store
@@ -12,19 +14,26 @@ from tests.api.scripted_leader import CONFIG_TEXT
 from tests.harness.known_issues import check_expected, mark_known_issue
 
 
-@mark_known_issue("A watermark inside a segment is counted from its rows")
-async def test_status_has_the_event_count_while_a_segment_is_missing(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "was_read",
+    [True, pytest.param(False, marks=mark_known_issue("No metadata have the count of each block"))],
+)
+async def test_status_has_the_event_count_while_a_segment_is_missing(tmp_path, monkeypatch, was_read):
     config = parse_config(CONFIG_TEXT.replace('"fetched"', '"rechecked"'), tmp_path)
     monkeypatch.setattr(deployment_module, "build_config", lambda: config)
     async with deployment_module.Deployment(tmp_path) as deployment:
         leader = deployment.leader
         await leader.save_blocks(0, 100)
         fingerprints = tuple(source.fingerprint for source in leader.definition.sources)
-        await leader.commit(SetAssurance(fingerprints, 0, 50, AssuranceLevel.RECHECKED))
+        server = await deployment.start_server()
+        if was_read:
+            await leader.commit(SetAssurance(fingerprints, 0, 20, AssuranceLevel.RECHECKED))
+            await server.wait_for_status(watermark=20, event_count=len(leader.list_events(0, 20)))
         [record] = leader.state.get_records(RecordKind.EVENTS)
         (deployment.objects.path / record.logs.key).unlink()
+        await leader.commit(SetAssurance(fingerprints, 0, 50, AssuranceLevel.RECHECKED))
 
-        status = await (await deployment.start_server()).wait_for_status(watermark=50)
+        status = await server.wait_for_status(watermark=50)
 
         check_expected(status["event_count"] is not None, "event_count is null")
         assert status["event_count"] == len(leader.list_events(0, 50))

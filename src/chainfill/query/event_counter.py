@@ -16,6 +16,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from chainfill.metastore.config_changes import list_shared_events
 from chainfill.metastore.coverage import BlockSet, select_sources
@@ -87,6 +88,8 @@ class EventCounter:
         self._matcher = children.create_matcher(self._parts)
         self._cache_path = cache_directory / f"{definition.key}.{self._parts.version}.counts"
         self._record_counts: dict[int, EventCount] = {}
+        self._row_blocks: dict[tuple[str, int], NDArray[np.int64]] = {}
+        """By id and row mask, the block of each row of the records that the last watermark has straddled."""
         self._sealed_overlaps: dict[tuple[str, str], bool] = {}
         self._snapshot: Snapshot | None = None
         self._task: asyncio.Task[EventCount] | None = None
@@ -110,7 +113,8 @@ class EventCounter:
         row_count, duplicate_count = snapshot.count_events(self._parts.sources, snapshot.watermark), 0
         partitions = self._list_partitions(snapshot, snapshot.watermark)
         used_counts: dict[int, EventCount] = {}
-        has_cache_miss = False
+        has_cache_miss, last_ids = False, {item.records[-1].id for item in partitions}
+        self._row_blocks = {key: item for key, item in self._row_blocks.items() if key[0] in last_ids}
         for index, partition in enumerate(partitions):
             larger = [
                 other
@@ -119,6 +123,8 @@ class EventCounter:
             ]
             for read in _list_record_reads(partition, larger, snapshot.watermark):
                 key = read.cache_key
+                if key not in self._record_counts and (read.record.id, read.row_mask) in self._row_blocks:
+                    self._record_counts[key] = await self._count_record(snapshot, read)
                 if (
                     key not in self._record_counts
                     and isinstance(read.record.logs, ObjectBlob)
@@ -202,8 +208,22 @@ class EventCounter:
         if self._children.branch_epoch > snapshot.branch_epoch:
             raise OutdatedSnapshotError(f"the children are beyond branch epoch {snapshot.branch_epoch}")
 
+    async def _load_row_blocks(self, read: _RecordRead) -> NDArray[np.int64]:
+        """The watermark moves through a record in many steps, during which its segment may be unreadable."""
+        record, key = read.record, (read.record.id, read.row_mask)
+        assert record.logs is not None
+        if key not in self._row_blocks:
+            parts = [np.empty(0, np.int64)]
+            async for batch in self._blobs.read_logs(record.logs):
+                logs = batch.slice_blocks(record.first_block, record.last_block)
+                parts.append(logs.block_number[logs.source_mask & np.uint64(read.row_mask) != 0])
+            self._row_blocks[key] = np.concatenate(parts)
+        return self._row_blocks[key]
+
     async def _count_record(self, snapshot: Snapshot, read: _RecordRead) -> EventCount:
         assert read.record.logs is not None
+        if not read.overlaps:
+            return EventCount(int((await self._load_row_blocks(read)).searchsorted(read.last_block, "right")))
         row_count = duplicate_count = 0
         async for batch in self._blobs.read_logs(read.record.logs):
             logs = batch.slice_blocks(read.record.first_block, read.last_block)
