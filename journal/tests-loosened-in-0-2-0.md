@@ -18,5 +18,5 @@ Their set-up no longer works, or never did here. These tests show what they chec
 |---|---|---|
 | Late logs across a failover or an `apply` | It needs an incomplete first answer, which the receipts now prevent | `tests/end_to_end/test_late_logs.py`, which also runs without receipts |
 | A finding after a failover repairs the earlier leader's blocks | The recheck finds the first fault | `test_new_url_answers_for_the_blocks_of_the_old_one` and its neighbours |
-| The sink under `transaction_timeout` | It needs PostgreSQL 17 | `test_loads_and_deletions_shrink_until_they_fit_into_a_timeout` raises that error in any version |
+| The sink under `transaction_timeout` | It needs PostgreSQL 17, with which it is right | `test_loads_and_deletions_shrink_until_they_fit_into_a_timeout` raises that error in any version |
 | `verify` behind a proxy that hides a cut | Its backfill takes over 120 s, see [bug-large-blocks.md](bug-large-blocks.md) | `test_verify_takes_no_export_that_was_cut_between_two_batches_for_the_stored_events` |
