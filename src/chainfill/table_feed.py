@@ -45,3 +45,5 @@ class ChainUpdate(Struct):
     """The first block whose hash may have changed since the cursor. The tables' `changed_blocks` cover it."""
     views: list[str] = []
     """Their names. Each has a `/changes` of its own."""
+    view_blocks: dict[str, int] = {}
+    """The last readable block, or -1, of each view whose transaction fields end below `to_block`."""

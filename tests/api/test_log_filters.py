@@ -199,7 +199,7 @@ async def test_change_below_the_kept_logs_ends_the_watch(servers, leader, monkey
 
 
 @with_both_clients
-async def test_repair_below_the_start_is_sent_or_ends_the_watch(servers, leader, client_type):
+async def test_repair_below_the_start_is_sent(servers, leader, client_type):
     client = await client_type.create(servers, SWAPS)
     await client.read_history(servers[0], SWAPS | {"fromBlock": hex(90)})
     leader.branches[105] += 1
@@ -210,7 +210,31 @@ async def test_repair_below_the_start_is_sent_or_ends_the_watch(servers, leader,
     await leader.commit(RemoveRecords((record.id,)), addition, PublishChanges((change,)))
     await client.wait_for_logs(list_logs(leader, 90))
 
+    removed_count = len(client.removed)
+    await repair_blocks(leader, None)
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 90))
+    assert len(client.removed) == removed_count
+
+    for block_number in 97, 95, 99:
+        await repair_blocks(leader, block_number)
+        await leader.mine_blocks(1)
+        await client.wait_for_logs(list_logs(leader, 90))
+        assert list_block_numbers(client.removed)[-1] == block_number
+
+
+@pytest.mark.parametrize("cause", ["restart", "deleted_segment"])
+async def test_repair_below_the_start_ends_a_filter_whose_old_logs_are_unknown(
+    deployment, server, leader, cause
+):
+    client = await FilterClient.create([server], SWAPS)
+    (record,) = leader.state.get_snapshot(leader.definition).get_records(RecordKind.EVENTS, 50, 100)
+
     await repair_blocks(leader, 95)
+    if cause == "restart":
+        client.servers = [await deployment.start_server()]
+    else:
+        (deployment.objects.path / record.logs.key).unlink()
 
     await expect_filter_not_found(client)
 

@@ -1,7 +1,9 @@
 """Reads of a view while it is being computed. The engine and the readers run in the test's process."""
 
 import asyncio
+import contextlib
 import math
+import random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -10,11 +12,14 @@ import pytest
 from chainfill.api.early_rejection import EarlyRejecter
 from chainfill.api.view_cache import ViewCache
 from chainfill.api.view_reads import ViewReader
-from chainfill.metastore.manifest import RequireTimestamps
-from chainfill.query.errors import IncompleteRangeError
+from chainfill.metastore.manifest import ObjectBlob, RequireTimestamps
+from chainfill.query.errors import IncompleteRangeError, UnavailableError
 from chainfill.query.snapshots import ChainReader, RangeRequest
 from chainfill.query.views import maintained_view
 from chainfill.query.views.chain_views import ChainViews
+from chainfill.query.views.disk_budget import DiskBudget
+from chainfill.query.views.engine_client import EngineTimeoutError
+from chainfill.storage.cache.disk import VIEW_DIRECTORY, DiskCache, measure_directory
 from tests.query.sql.local_engine import use_local_fragments
 from tests.query.views.local_views import read_all_rows
 from tests.query.views.test_maintenance import start_chain
@@ -31,7 +36,7 @@ class Server:
         self.reader = ChainReader(replica, chain.definition, chain.scanner)
         self.reader.get_indexing_state = lambda: ("live", None)
         self.reader._resolve_latest = lambda snapshot: snapshot.watermark
-        self.views = ChainViews(self.reader, engine, chain.directory / "views")
+        self.views = ChainViews(self.reader, engine, chain.directory / "views", chain.blobs.cache)
         self.view = self.views.get_views(chain.definition)["total"]
         self.reported = SimpleNamespace(read_highest_sequence=lambda: self.reported_sequence)
         self.may_write, write_layer = asyncio.Event(), engine.write_layer
@@ -141,3 +146,53 @@ async def test_cached_response_does_not_keep_the_block_at_which_its_request_wait
     reader.selection.max_tagged_block = server.chain.state.get_watermark(server.chain.definition) - 1
     await reader.read_view(RangeRequest(timeout=0), add_body)
     assert await cache.find_body(server.reader, "/target") is None
+
+
+async def test_engine_that_does_not_answer_is_replaced(server, monkeypatch):
+    engine, open_connection = server.views._engine, server.views._engine.open_connection
+
+    @contextlib.asynccontextmanager
+    async def open_paused_connection():
+        engine.open_connection = open_connection
+        yield SimpleNamespace(send_frame=AsyncMock(), receive_frame=asyncio.Event().wait)
+
+    await server.chain.save_blocks(5)
+    engine.open_connection, engine._silence_seconds = open_paused_connection, 0.01
+
+    with pytest.raises(EngineTimeoutError):
+        await server.read_block()
+    engine._silence_seconds = 120
+    assert await server.read_block() == 39
+
+
+async def test_layers_stay_within_the_capacity_of_the_cache(server):
+    def measure_layers():
+        return sum(size for _, size, _ in measure_directory(server.chain.directory / "views"))
+
+    (server.chain.directory / "views" / "other").write_bytes(random.Random(0).randbytes(100_000))
+    cache = server.chain.blobs.cache
+    cache.capacity = measure_layers() + 2048
+    await server.chain.save_blocks(5)
+
+    with pytest.raises(UnavailableError, match="--cache-gib"):
+        await server.read_block(20)
+    assert await server.read_block() == 39
+    await server.chain.save_blocks(5)
+    with pytest.raises(UnavailableError, match="--cache-gib"):
+        await server.read_block()
+    cache.capacity *= 100
+    assert await server.read_block() == 44
+
+
+def test_layers_displace_cached_objects(tmp_path):
+    cache, root = DiskCache(tmp_path, 1 << 20), tmp_path / "api" / "node0" / VIEW_DIRECTORY
+    cache.write(blob := ObjectBlob("segment", 600_000, 1), 0, bytes(blob.size))
+    budget = DiskBudget(root, cache)
+    budget.reserve_bytes(blob.size, is_optional=False)
+    root.mkdir(parents=True)
+    (root / "layer").write_bytes(bytes(blob.size))
+    assert cache.has_whole_object(blob)
+
+    budget.evict_objects()
+
+    assert not cache.has_whole_object(blob)

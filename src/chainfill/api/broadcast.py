@@ -29,6 +29,7 @@ from chainfill.query.snapshots import ChainReader
 from chainfill.query.transactions.scans import find_joinable_block, needs_transactions
 from chainfill.runtime.fairness.accounts import charge_cpu, start_next_message
 from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
 MAX_PROMPT_MEMBERS = 256
 """A larger group gets `finalized` messages with the next heartbeat, which saves a write for each member."""
@@ -229,7 +230,7 @@ class Broadcaster:
         self._feed = feed
         self._groups: dict[tuple[bool, bool], _Group] = {}
         """By whether the members get only finalized events, and whether they get transaction fields."""
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._boundary = FaultBoundary(f"The broadcast of chain {reader.configured_definition.name}")
 
     async def serve_subscriber(
         self,
@@ -253,9 +254,7 @@ class Broadcaster:
                 return False
             group = _Group(reader, self._feed, snapshot, complete_block, *key)
             self._groups[key] = group
-            task = asyncio.create_task(group.run(), context=contextvars.Context())
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            spawn_task(group.run(), self._boundary, contextvars.Context())
         if (group.last_block, group.history_version) != (complete_block, get_history_version(reader)):
             return False
         release = asyncio.get_running_loop().create_future()

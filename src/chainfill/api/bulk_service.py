@@ -8,6 +8,7 @@ from aiohttp import web
 
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.query.bulk.launcher import is_large_chain
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +34,7 @@ async def _start_after_backfill(context: Context) -> None:
 async def run_bulk_service(application: web.Application) -> AsyncIterator[None]:
     """A cleanup context of the application."""
     context = application[CONTEXT]
-    task = asyncio.create_task(_start_after_backfill(context))
+    task = spawn_task(_start_after_backfill(context), FaultBoundary("The start of the bulk service"))
     yield
     task.cancel()
     context.bulk_launcher.close()

@@ -14,6 +14,7 @@ from chainfill.api.broadcast import Broadcaster
 from chainfill.api.jsonrpc_state.arrival_clock import ArrivalClock
 from chainfill.api.jsonrpc_state.deployments import ShownDeployments
 from chainfill.api.jsonrpc_state.filter_store import FilterStore
+from chainfill.api.jsonrpc_state.past_snapshots import PastSnapshots
 from chainfill.api.jsonrpc_state.sent_logs import MemoryBudget
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.notifier import Notifier
@@ -43,6 +44,8 @@ from chainfill.query.views.engine_client import EngineClient
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.cache.disk import VIEW_DIRECTORY
+from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.child_index import ChildIndex
 
 HEAD_POLL_INTERVAL_SECONDS = 1.0
@@ -51,7 +54,6 @@ HEAD_INDEX_DELAY_SECONDS = 0.1
 HEAD_INDEX_IDLE_SECONDS = 300.0
 """After this time without a lookup, a chain's new blocks are indexed only by the next one."""
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
-VIEW_DIRECTORY = "views"
 
 
 class Chain:
@@ -73,14 +75,15 @@ class Chain:
         self.reader = ChainReader(replica, definition, scanner, self.reported.check_state)
         self.children = ChildIndex(blobs)
         self.deployments = ShownDeployments(self.reader.replica)
+        self.past_snapshots = PastSnapshots(replica)
         self.feed = LiveFeed(self.reader, scanner)
         self.broadcaster = Broadcaster(self.reader, self.feed)
         self.notifier = Notifier(self.reader, self.feed)
-        self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY)
+        self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY, blobs.cache)
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")
         self._blobs = blobs
         self._scanner = scanner
-        self._renderers: dict[str, EventRenderer] = {}
+        self._renderers = LruCache[EventRenderer]()
         self._shared_directory = shared_directory
         self._counters: dict[tuple[str, str], EventCounter] = {}
         self._child_load: asyncio.Task[int | None] | None = None
@@ -90,6 +93,7 @@ class Chain:
         accelerators: dict[str, Callable[[], Awaitable[None]]] = {
             "head index": self._index_head,
             "event count": self._precount_events,
+            "snapshot history": self.past_snapshots.run,
             "view maintenance": self.views.run,
         }
         async with asyncio.TaskGroup() as tasks:
@@ -129,14 +133,16 @@ class Chain:
         await self.reported.wait_for_replica()
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
-        if definition.version not in self._renderers:
+        if (renderer := self._renderers.get(definition.version)) is None:
             sources = [(source.name, source.events) for source in definition.sources]
-            self._renderers[definition.version] = EventRenderer(sources)
-        return self._renderers[definition.version]
+            renderer = self._renderers.put(definition.version, EventRenderer(sources))
+        return renderer
 
     async def count_events(self, snapshot: Snapshot) -> EventCount:
         definition = snapshot.definition
         if definition.cache_key not in self._counters:
+            kept_keys = {item.cache_key for item in self.reader.replica.state.query_definitions}
+            self._counters = {key: item for key, item in self._counters.items() if key in kept_keys}
             counter = EventCounter(self._blobs, self.children, definition, self._shared_directory)
             self._counters[definition.cache_key] = counter
         async with self.reader.guard_reads():

@@ -17,6 +17,7 @@ from chainfill.query.sql.identifiers import qualify_table_name
 from chainfill.query.sql.messages import References, TableSchema
 from chainfill.query.sql.tables import EventTable, Table, create_chain_table, list_tables
 from chainfill.query.sql.tasks import SchemaTask
+from chainfill.storage.cache.lru import LruCache
 
 _DEFAULT_QUALIFIERS = frozenset({"", "memory", "all chains"})
 """DuckDB resolves a table with one of these like one without a qualifier."""
@@ -40,8 +41,8 @@ class SqlCatalog:
     def __init__(self, readers: ReaderClient, load_plan: PlanLoader) -> None:
         self._load_plan = load_plan
         self._readers = readers
-        self._tables: dict[tuple[str, str], dict[str, AnyTable]] = {}
-        self._schemas: dict[AnyTable, TableSchema] = {}
+        self._tables = LruCache[dict[str, AnyTable]]()
+        self._schemas = LruCache[TableSchema]()
 
     def select_tables(self, chains: Iterable[Chain], references: References) -> dict[Chain, TableSelection]:
         chains_by_name = {chain.name.lower(): chain for chain in chains}
@@ -136,19 +137,21 @@ class SqlCatalog:
 
     def get_tables(self, definition: ChainDefinition) -> dict[str, AnyTable]:
         key = definition.name, definition.version
-        if key not in self._tables:
+        if (by_name := self._tables.get(key)) is None:
             tables = [*list_all_tables(definition), *list_view_tables(definition, self._load_plan)]
-            self._tables[key] = {table.name: table for table in tables}
-        return self._tables[key]
+            by_name = self._tables.put(key, {table.name: table for table in tables})
+        return by_name
 
     async def load_schemas(self, tables: Sequence[AnyTable]) -> list[TableSchema]:
+        schemas = {table: schema for table in tables if (schema := self._schemas.get(table)) is not None}
         for table in tables:
-            if isinstance(table, DerivedTable) and table not in self._schemas:
-                self._schemas[table] = await table.load_schema(self._readers)
-        if new_tables := [item for item in tables if isinstance(item, Table) and item not in self._schemas]:
-            schemas = await self._readers.run_task(SchemaTask(new_tables))
-            self._schemas.update(zip(new_tables, schemas, strict=True))
-        return [self._schemas[table] for table in tables]
+            if isinstance(table, DerivedTable) and table not in schemas:
+                schemas[table] = self._schemas.put(table, await table.load_schema(self._readers))
+        if new_tables := [item for item in tables if isinstance(item, Table) and item not in schemas]:
+            new_schemas = await self._readers.run_task(SchemaTask(new_tables))
+            for table, schema in zip(new_tables, new_schemas, strict=True):
+                schemas[table] = self._schemas.put(table, schema)
+        return [schemas[table] for table in tables]
 
     def _create_selection(self, tables: dict[str, AnyTable], references: References) -> TableSelection:
         is_listing = references.reads_catalog

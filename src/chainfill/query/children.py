@@ -45,6 +45,7 @@ from chainfill.query.positions import (
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error
 from chainfill.query.segments.row_filter import match_logs
+from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.child_index import ChildIndex
 
 MAX_SCANS_PER_PAGE = 4
@@ -177,7 +178,7 @@ async def load_children(index: ChildIndex, snapshot: Snapshot, last_block: int) 
 class ChildLister:
     def __init__(self, scanner: Scanner) -> None:
         self._scanner = scanner
-        self._matchers: dict[tuple[ChildIndex, tuple[str, str]], Matcher] = {}
+        self._matchers = LruCache[Matcher]()
 
     async def read_page(
         self,
@@ -240,9 +241,9 @@ class ChildLister:
     async def _get_matcher(self, snapshot: Snapshot, last_block: int, index: ChildIndex) -> Matcher:
         await load_children(index, snapshot, last_block)
         key = index, snapshot.definition.cache_key
-        if key not in self._matchers:
-            self._matchers[key] = index.create_matcher(snapshot.definition)
-        return self._matchers[key]
+        if (matcher := self._matchers.get(key)) is None:
+            matcher = self._matchers.put(key, index.create_matcher(snapshot.definition))
+        return matcher
 
 
 def _count_creations_through(

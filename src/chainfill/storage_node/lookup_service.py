@@ -34,6 +34,7 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import Account
 from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.runtime.heap import Heap
 from chainfill.settings import ProcessSettings, S3Location
 from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
@@ -84,7 +85,7 @@ class _Connection(FrameProtocol):
         if (reply := self._service.answer_at_once(request)) is not None:
             self.send_frame(_encoder.encode(reply))
             return
-        task = asyncio.create_task(self._send_reply(request))
+        task = spawn_task(self._send_reply(request), self._service.boundary)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -95,6 +96,7 @@ class _Connection(FrameProtocol):
 class LookupService:
     def __init__(self, settings: ProcessSettings, objects: ObjectStore) -> None:
         self.transports: set[asyncio.Transport] = set()
+        self.boundary = FaultBoundary("A reply to a lookup")
         self._settings = settings
         self._reader = SegmentReader(
             BlobStore(objects, settings.cache_directory, settings.cache_bytes, read_flags=os.RWF_NOWAIT)
@@ -116,7 +118,8 @@ class LookupService:
             backlog=LISTEN_BACKLOG,
             reuse_port=True,
         )
-        refresher = asyncio.create_task(self._refresh_runs())
+        boundary = FaultBoundary("The refresh of the indexes")
+        refresher = spawn_task(boundary.run_with_restarts(self._refresh_runs), boundary)
         try:
             yield server.sockets[0].getsockname()[1]
         finally:

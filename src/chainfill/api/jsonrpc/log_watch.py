@@ -23,19 +23,35 @@ from chainfill.api.jsonrpc.coverage import (
 )
 from chainfill.api.jsonrpc.criteria import Criteria
 from chainfill.api.jsonrpc.objects import encode_logs, parse_block_number
+from chainfill.api.jsonrpc.replaced_logs import ReplacedLogs, TooManyLogsError, find_replaced_logs
 from chainfill.api.jsonrpc_state.errors import FilterNotFoundError
-from chainfill.api.jsonrpc_state.sent_logs import LogChunk, SentLogs, find_last_equal_block, mark_removed
+from chainfill.api.jsonrpc_state.sent_logs import (
+    LogChunk,
+    SentLogs,
+    find_last_equal_block,
+    get_block_number,
+    mark_removed,
+)
 from chainfill.api.jsonrpc_state.watch_state import WatchState
+from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import ChangeReason
 from chainfill.metastore.refetched_rows import list_replaced_parts
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
-from chainfill.query.errors import InvalidRequestError, QueryError, ReorgError, UnavailableError
+from chainfill.query.cursor_checks import get_covered_scope, is_from_other_log, list_data_changes
+from chainfill.query.errors import (
+    InvalidRequestError,
+    MissingTimestampsError,
+    QueryError,
+    ReorgError,
+    UnavailableError,
+)
 from chainfill.query.positions import ScanRange, count_rows_through, get_block_end, get_position
 from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, ChainReader, PinnedRange, RangeRequest
+from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStoreError
 
 CREATION_TIMEOUT_SECONDS = 7.0
 """viem gives up after 10 seconds, and `_read_earlier_logs` may take 2."""
@@ -291,24 +307,58 @@ class LogWatch:
             return last_block if block_number is None else min(block_number, last_block)
         return block_number
 
+    async def _find_replaced_logs(self, snapshot: Snapshot) -> ReplacedLogs | None:
+        """Read the logs that were not kept from the snapshot before a repair. None if that is impossible."""
+        cursor, state = self._follower.cursor, self._chain.reader.replica.state
+        past, last_block = self._chain.past_snapshots.find_snapshot(cursor), self._sent_logs.dropped_block
+        definition = snapshot.definition
+        if past is None or past.saved_block < last_block or definition is not past.snapshot.definition:
+            return None
+        scope = get_covered_scope(state, cursor, self._selection, definition)._replace(last_block=last_block)
+        changes = list(filter(scope.is_affected_by, list_data_changes(state, cursor.feed_position)))
+        is_known = changes and not is_from_other_log(state, cursor, self._selection)
+        if not is_known or any(change.reason is not ChangeReason.REPAIR for change in changes):
+            return None
+        blocks = BlockSet(
+            [(max(item.ancestor_block + 1, scope.first_block), item.last_block) for item in changes]
+        )
+        saved_block = state.get_saved_block(definition)
+        try:
+            async with self._context.admission.admit_lookup() as slot:
+                await slot.acquire()
+                return await find_replaced_logs(
+                    self._context.scanner,
+                    (past.snapshot, snapshot),
+                    self._selection.get_filter(definition),
+                    blocks,
+                    -1 if saved_block is None else saved_block,
+                    last_block,
+                )
+        except (TooManyLogsError, MissingTimestampsError, MissingObjectError, CorruptObjectError):
+            return None
+        except ObjectStoreError as error:
+            raise UnavailableError("The object store cannot be reached.") from error
+
     async def _follow_changes(self, snapshot: Snapshot) -> list[bytes]:
         """Return the removed logs."""
         follower, state = self._follower, self._state
-        ancestor_block = None
+        ancestor_block, dropped_block, replaced_logs = None, self._sent_logs.dropped_block, list[bytes]()
         if (change := follower.find_change(snapshot)) is not None:
             ancestor_block = change.ancestor_block
-            if ancestor_block < self._sent_logs.dropped_block:
-                raise FilterNotFoundError(
-                    f"The logs above block {ancestor_block} have changed ({change.reason.value}), and "
-                    f"only those above block {self._sent_logs.dropped_block} were kept."
-                )
+            if ancestor_block < dropped_block:
+                if (replaced := await self._find_replaced_logs(snapshot)) is None:
+                    raise FilterNotFoundError(
+                        f"The logs above block {ancestor_block} have changed ({change.reason.value}), and "
+                        f"only those above block {dropped_block} were kept."
+                    )
+                ancestor_block, replaced_logs = replaced
             may_lose_logs = change.reason is ChangeReason.CONFIG and state.last_log_block > ancestor_block
             if (
                 may_lose_logs
                 and await self._find_covered_block(snapshot, ancestor_block + 1) < state.last_log_block
             ):
                 raise FilterNotFoundError("The config no longer indexes the filter's logs.")
-            if change.reason is not ChangeReason.REORG:
+            if change.reason is not ChangeReason.REORG and ancestor_block >= dropped_block:
                 # Without the comparison, the rollback is only deeper than needed.
                 with contextlib.suppress(QueryError):
                     ancestor_block = await self._find_last_unchanged_block(snapshot, ancestor_block)
@@ -316,6 +366,9 @@ class LogWatch:
             follower.move_cursor(follower.cursor.position, snapshot)
             return []
         removed = self._sent_logs.pop_logs(ancestor_block)
+        if ancestor_block < dropped_block:
+            removed = [*replaced_logs, *(log for log in removed if get_block_number(log) > dropped_block)]
+            self._sent_logs.dropped_block = ancestor_block
         follower.move_cursor(get_block_end(ancestor_block), snapshot)
         state.last_log_block = min(state.last_log_block, ancestor_block)
         return [mark_removed(log) for log in reversed(removed)]

@@ -34,6 +34,7 @@ from chainfill.api.jsonrpc_state.sent_logs import LogChunk, SentLogs, compute_hi
 from chainfill.api.jsonrpc_state.watch_state import WatchState
 from chainfill.api.responses import RateLimitedError
 from chainfill.query.errors import UnavailableError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
 EXPIRY_SECONDS = 3600.0
 """Since the last poll. ethers polls only after a new block, and never creates a filter again."""
@@ -179,7 +180,7 @@ class FilterStore:
         self._filter_counts: dict[str, int] = {}
         """By the name of the client's directory, as of the last sweep."""
         self._filter_count = self._byte_count = 0
-        self._releases: set[asyncio.Task[None]] = set()
+        self._boundary = FaultBoundary("The release of a polled filter")
 
     def _find_directory(self) -> Path:
         """Its name differs in a copy of the cache. It is not kept, since the cache may be deleted."""
@@ -217,8 +218,7 @@ class FilterStore:
         """Take over pending files whose response has been written to its transport."""
         if delivery.is_in_kernel():
             _set_pending(files, False)
-        self._releases.add(task := asyncio.create_task(self._close_after_delivery(files, delivery)))
-        task.add_done_callback(self._releases.discard)
+        spawn_task(self._close_after_delivery(files, delivery), self._boundary)
 
     def create_filter(
         self,

@@ -100,5 +100,6 @@ async def get_changes(request: web.Request) -> web.Response:
             is_current=_is_current(reader) and reader.is_current_block(snapshot, latest_block),
             reorg_block=reorg_block,
             views=[view.name for view in snapshot.definition.views or ()],
+            view_blocks=chain.views.find_field_frontiers(snapshot, cursor.to_block),
         )
         return create_json_response(update)

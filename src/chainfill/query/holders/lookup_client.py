@@ -32,11 +32,12 @@ from chainfill.query.holders.lookup_messages import (
     SliceReply,
     SliceRequest,
 )
-from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
+from chainfill.query.holders.scatter import HedgeBudget, HedgeDelay, HolderError, Scatter
 from chainfill.query.segments.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
 from chainfill.runtime.fairness.accounts import Ticket, charge_cpu, get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.storage import ObjectStoreError
 from chainfill.storage.blob_store import CONCURRENT_DOWNLOADS, gather_or_cancel
 from chainfill.storage.format.segment_index import SegmentIndex
@@ -69,7 +70,7 @@ _reply_decoder = msgspec.msgpack.Decoder(Reply)
 class _Connection(FrameProtocol):
     """Requests can be sent while it connects."""
 
-    def __init__(self, holder: Holder, tls: ssl.SSLContext) -> None:
+    def __init__(self, holder: Holder, tls: ssl.SSLContext, boundary: FaultBoundary) -> None:
         super().__init__()
         self._holder = holder
         self._name = holder.node.name
@@ -78,7 +79,7 @@ class _Connection(FrameProtocol):
         self._unsent_frames: list[bytes] | None = []
         self._silence_deadline = 0.0
         self._is_closed = False
-        self._connect_task = asyncio.create_task(self._connect(holder, tls))
+        self._connect_task = spawn_task(self._connect(holder, tls), boundary)
 
     @property
     def is_usable(self) -> bool:
@@ -160,6 +161,8 @@ class LookupClient:
         self._key_hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         self._index_hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         self._slice_hedge_delay = HedgeDelay(MIN_SLICE_HEDGE_SECONDS, 0.0)
+        self._hedge_budget = HedgeBudget()
+        self._boundary = FaultBoundary("A connection to a holder")
         self._index_read_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._probe_slots = FairQueue(CONCURRENT_PROBE_ROUNDS, None)
         self._probes: dict[Holder, asyncio.Task[None]] = {}
@@ -193,7 +196,7 @@ class LookupClient:
 
         probe_count = sum(read.row_group_bitmap is None for read in reads)
         unit_count = 1 + query.max_row_count / ROWS_PER_WORK_UNIT + probe_count / PROBES_PER_WORK_UNIT
-        scatter = Scatter(holder_lists, send_request, read_locally, self._record_failure)
+        scatter = Scatter(holder_lists, send_request, read_locally, self._record_failure, self._hedge_budget)
         if probe_count <= MAX_UNLIMITED_PROBES:
             return list(map(_unpack_rows, await scatter.gather_results(self._hedge_delay, unit_count)))
         async with self._probe_slots.acquire(get_ticket()):
@@ -281,7 +284,7 @@ class LookupClient:
     ) -> Any:
         """Return the first reply, or None if no holder answers."""
         holders.sort(key=attrgetter("is_failing"))
-        scatter = Scatter([holders], send_request, _skip_local_read, self._record_failure)
+        scatter = Scatter([holders], send_request, _skip_local_read, self._record_failure, self._hedge_budget)
         return (await scatter.gather_results(delay, 1))[0]
 
     async def _read_locally(self, query: RowQuery, reads: Sequence[SegmentRead]) -> ReadResult:
@@ -291,7 +294,7 @@ class LookupClient:
         holder.record_failure()
         if holder not in self._probes:
             holder.is_silent = True
-            self._probes[holder] = asyncio.create_task(self._probe_holder(holder), context=Context())
+            self._probes[holder] = spawn_task(self._probe_holder(holder), self._boundary, Context())
 
     async def _probe_holder(self, holder: Holder) -> None:
         """Wait until `holder` answers an empty request, so that no lookup is delayed to find that out."""
@@ -313,5 +316,7 @@ class LookupClient:
         if (connection := self._connections.get(address)) is None or not connection.is_usable:
             if connection is not None:
                 connection.close()
-            connection = self._connections[address] = _Connection(holder, self._directory.tls_context)
+            connection = self._connections[address] = _Connection(
+                holder, self._directory.tls_context, self._boundary
+            )
         return connection

@@ -16,6 +16,13 @@ HEDGE_BACKOFF_FACTOR = 4
 MIN_DOWNLOAD_DELAY_SECONDS = 1.0
 """After the last holder was asked. A local read costs the same nodes many times the bytes."""
 LATENCY_SAMPLE_WEIGHT = 0.05
+HEDGES_PER_READ = 0.1
+HEDGES_PER_SECOND = 20.0
+"""Further ones, so that a paused holder is overtaken even if no read begins."""
+MAX_SAVED_HEDGES = 100.0
+FALLBACK_COST = 10.0
+"""In hedges. A download, or a scan in place of a lookup by key, takes many requests."""
+BUDGET_POLL_SECONDS = 0.05
 
 Result = TypeVar("Result")
 
@@ -38,6 +45,25 @@ class HedgeDelay:
         self._unit_seconds += LATENCY_SAMPLE_WEIGHT * (seconds / unit_count - self._unit_seconds)
 
 
+class HedgeBudget:
+    """A token bucket for the requests that a delay causes. When all holders are slow, those only add load."""
+
+    def __init__(self) -> None:
+        self._balance, self._update_time = MAX_SAVED_HEDGES, time.monotonic()
+
+    def record_read(self) -> None:
+        self._balance += HEDGES_PER_READ
+
+    def try_spend(self, cost: float) -> bool:
+        """The balance may become negative, so that cheap hedges do not starve a costly one."""
+        now = time.monotonic()
+        self._balance = min(self._balance + HEDGES_PER_SECOND * (now - self._update_time), MAX_SAVED_HEDGES)
+        self._update_time = now
+        if is_allowed := self._balance > 0:
+            self._balance -= cost
+        return is_allowed
+
+
 class Scatter(Generic[Result]):
     """Parts are named by their index in `holder_lists`. One that has no holder left is read locally.
 
@@ -51,8 +77,13 @@ class Scatter(Generic[Result]):
         send_request: Callable[[Holder, list[int]], asyncio.Future[Result]],
         read_locally: Callable[[list[int]], Awaitable[Result]],
         record_failure: Callable[[Holder], None] = Holder.record_failure,
+        budget: HedgeBudget | None = None,
     ) -> None:
-        """This consumes the lists. The callbacks get ascending indexes."""
+        """This consumes the lists. The callbacks get ascending indexes.
+
+        `budget` limits only what follows a delay. After a failure there is no request left to wait for.
+        """
+        self._budget = budget
         self._holder_lists = holder_lists
         self._send_request = send_request
         self._read_locally = read_locally
@@ -72,6 +103,8 @@ class Scatter(Generic[Result]):
         start_time, interval = time.monotonic(), delay.get_seconds(unit_count)
         hedge_time = start_time + interval
         overdue: set[asyncio.Future[Result]] = set()
+        if self._budget is not None:
+            self._budget.record_read()
         try:
             await self._dispatch_parts(range(len(self._holder_lists)))
             while self._missing_parts:
@@ -83,6 +116,8 @@ class Scatter(Generic[Result]):
                 retried_parts = {part for request in finished for part in self._collect_result(request)}
                 if not finished and is_receiving():
                     hedge_time = time.monotonic() + interval
+                elif not finished and not self._try_pay_for_hedge():
+                    hedge_time = time.monotonic() + BUDGET_POLL_SECONDS
                 elif not finished:
                     interval *= HEDGE_BACKOFF_FACTOR
                     if any(len(self._holder_lists[part]) == 1 for part in self._missing_parts):
@@ -101,6 +136,11 @@ class Scatter(Generic[Result]):
             for request in self._requests:
                 if not request.cancel():
                     request.exception()  # Or asyncio would log it.
+
+    def _try_pay_for_hedge(self) -> bool:
+        targets = {next(iter(self._holder_lists[part]), None) for part in self._missing_parts}
+        cost = sum(FALLBACK_COST if holder is None else 1 for holder in targets)
+        return self._budget is None or self._budget.try_spend(cost)
 
     async def _dispatch_parts(self, parts: Iterable[int]) -> None:
         groups: dict[Holder | None, list[int]] = defaultdict(list)

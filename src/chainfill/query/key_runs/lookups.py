@@ -12,7 +12,6 @@ from typing import NamedTuple
 import msgspec
 
 from chainfill.metastore.manifest import InlineBlob, ManifestEntry, ObjectBlob
-from chainfill.metastore.snapshot import PartitionKey
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.query.holders.directory import Holder, HolderDirectory
@@ -21,6 +20,7 @@ from chainfill.query.holders.scatter import HolderError
 from chainfill.query.key_runs.extents import Extent, encode_extents, list_extents
 from chainfill.query.key_runs.local_runs import LocalRuns
 from chainfill.query.segments.catalog import find_overlap
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.storage import BlobStore
 from chainfill.storage.key_runs.layout import SHARD_SHIFT, RunInfo
 from chainfill.storage.key_runs.runs import MemoryRun
@@ -235,18 +235,13 @@ class KeyLookups:
         self.listings: dict[Holder, Listing] = {}
         """The dictionary is replaced, never changed."""
         self._directory = directory
-        self._partitions: dict[tuple[str, PartitionKey], PartitionRuns] = {}
+        self._boundary = FaultBoundary("A request for a holder's key runs")
         self._listing_requests: dict[Holder, asyncio.Task[None]] = {}
 
     def close(self) -> None:
         self.local_runs.close()
         for request in self._listing_requests.values():
             request.cancel()
-
-    def get_partition(self, chain_key: str, key: PartitionKey) -> PartitionRuns:
-        if (partition := self._partitions.get((chain_key, key))) is None:
-            partition = self._partitions[chain_key, key] = PartitionRuns(self, chain_key)
-        return partition
 
     def request_listings(
         self, chain_keys: Collection[str], turn: int = 0, turn_count: int = 1
@@ -261,7 +256,9 @@ class KeyLookups:
         turn_count = max(turn_count, -(-len(holders) // MAX_LISTINGS_PER_TURN))
         for holder in holders[turn % turn_count :: turn_count]:
             if holder not in self._listing_requests:
-                self._listing_requests[holder] = asyncio.create_task(self._update_listing(holder, chain_keys))
+                self._listing_requests[holder] = spawn_task(
+                    self._update_listing(holder, chain_keys), self._boundary
+                )
         return list(self._listing_requests.values())
 
     async def _update_listing(self, holder: Holder, chain_keys: Collection[str]) -> None:

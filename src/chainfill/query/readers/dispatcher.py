@@ -1,4 +1,7 @@
-"""Passes each accepted connection to an idle worker process, and forks workers when none is idle."""
+"""Passes each accepted connection to an idle worker process, and forks workers when none is idle.
+
+A worker gets only the connections of one owner, which is the end of the peer's abstract socket address.
+"""
 
 import os
 import select
@@ -11,6 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
+from weakref import WeakKeyDictionary
 
 from chainfill.runtime.parent_exit import exit_with_parent
 
@@ -60,6 +64,8 @@ class _Pool:
     busy_channels: set[socket.socket] = field(default_factory=set)
     idle_times: dict[socket.socket, float] = field(default_factory=dict)
     """By channel, oldest first."""
+    owners: WeakKeyDictionary[socket.socket, bytes] = field(default_factory=WeakKeyDictionary)
+    """By channel."""
 
 
 class Dispatcher:
@@ -90,18 +96,25 @@ class Dispatcher:
         return {descriptor for descriptor, _ in poller.poll(1000 * IDLE_SECONDS / 10)}
 
     def _dispatch_connection(self, pool: _Pool) -> None:
-        # The most recently used worker comes first, so that the others can expire.
-        channel = pool.idle_times.popitem()[0] if pool.idle_times else self._fork_worker(pool)
-        pool.busy_channels.add(channel)
-        with pool.listener.accept()[0] as connection, suppress(ConnectionError):
-            socket.send_fds(channel, [b"\0"], [connection.fileno()])
+        connection, address = pool.listener.accept()
+        owner = address.rpartition(b"/")[2] if isinstance(address, bytes) else b""
+        with connection:
+            channel = _take_idle_worker(pool, owner) or self._fork_worker(pool, connection)
+            pool.busy_channels.add(channel)
+            pool.owners[channel] = owner
+            with suppress(ConnectionError):
+                socket.send_fds(channel, [b"\0"], [connection.fileno()])
 
-    def _fork_worker(self, pool: _Pool) -> socket.socket:
+    def _fork_worker(self, pool: _Pool, connection: socket.socket) -> socket.socket:
+        if len(pool.busy_channels) + len(pool.idle_times) >= pool.max_workers:
+            del pool.idle_times[oldest := next(iter(pool.idle_times))]
+            oldest.close()
         dispatcher_end, worker_end = socket.socketpair()
         parent_pid = os.getpid()
         if os.fork() == 0:
             exit_with_parent(parent_pid)
             dispatcher_end.close()
+            connection.close()
             self._run_worker(pool.serve, worker_end)
         worker_end.close()
         return dispatcher_end
@@ -116,6 +129,15 @@ class Dispatcher:
             traceback.print_exc()
         finally:
             os._exit(1)
+
+
+def _take_idle_worker(pool: _Pool, owner: bytes) -> socket.socket | None:
+    """The most recently used one comes first, so that the others can expire."""
+    for channel in reversed(pool.idle_times):
+        if pool.owners[channel] == owner:
+            del pool.idle_times[channel]
+            return channel
+    return None
 
 
 def _update_workers(pool: _Pool, ready: set[int]) -> None:

@@ -8,7 +8,7 @@ import asyncio
 import itertools
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
-from chainfill.metastore.snapshot import PartitionKey, Snapshot
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import ConflictingLogsError, LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.holders.directory import HolderDirectory
@@ -46,8 +46,9 @@ from chainfill.query.scan.timestamps import (
 from chainfill.query.segments.catalog import PartitionCatalog
 from chainfill.query.segments.segment_reads import SegmentRead
 from chainfill.query.segments.source_map import SourceMap
-from chainfill.query.shard_index.lookups import IndexLookups, PartitionSearcher
+from chainfill.query.shard_index.lookups import IndexLookups, PartitionSearcher, compute_partition_id
 from chainfill.storage import BlobStore
+from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.derived_pages import DerivedReader
 from chainfill.storage.format import layout
 from chainfill.storage.format.index_keys import Clause
@@ -127,6 +128,13 @@ class _MergedScan:
         return merge_logs(parts, self._range.descending)
 
 
+@dataclass(slots=True)
+class _CachedPartition:
+    catalog: PartitionCatalog
+    key_runs: PartitionRuns
+    searcher: PartitionSearcher
+
+
 class Scanner:
     """Reads snapshots of any chain. Raises `ObjectStoreError` rather than skip rows that it cannot read."""
 
@@ -142,8 +150,9 @@ class Scanner:
         self._index_lookups = IndexLookups(blobs, self._client, holders)
         self._lookup_times: dict[str, float] = {}
         """By chain key, of the last page that could use an index."""
-        self._catalogs: dict[tuple[str, PartitionKey], PartitionCatalog] = {}
-        self._source_maps: dict[tuple[tuple[str, str], PartitionKey], SourceMap] = {}
+        self._partitions = LruCache[_CachedPartition]()
+        """By chain key and partition key."""
+        self._source_maps = LruCache[SourceMap]()
 
     def close(self) -> None:
         self.key_lookups.close()
@@ -354,14 +363,16 @@ class Scanner:
                 or records[0].first_block > last_block
             ):
                 continue
-            catalog = self._catalogs.get((definition.key, key))
-            if catalog is None or catalog.partition is not records:
-                catalog = self._catalogs[definition.key, key] = PartitionCatalog(records, catalog)
-            if (definition.cache_key, key) not in self._source_maps:
-                self._source_maps[definition.cache_key, key] = SourceMap(key[1], definition)
-            key_runs = self.key_lookups.get_partition(definition.key, key)
-            searcher = self._index_lookups.get_searcher(definition.key, key)
-            partitions.append(
-                RecordPartition(catalog, self._source_maps[definition.cache_key, key], key_runs, searcher)
-            )
+            if (cached := self._partitions.get((definition.key, key))) is None:
+                cached = _CachedPartition(
+                    PartitionCatalog(records, None),
+                    PartitionRuns(self.key_lookups, definition.key),
+                    PartitionSearcher(self._index_lookups, definition.key, compute_partition_id(key)),
+                )
+                self._partitions.put((definition.key, key), cached)
+            elif cached.catalog.partition is not records:
+                cached.catalog = PartitionCatalog(records, cached.catalog)
+            if (sources := self._source_maps.get((definition.cache_key, key))) is None:
+                sources = self._source_maps.put((definition.cache_key, key), SourceMap(key[1], definition))
+            partitions.append(RecordPartition(cached.catalog, sources, cached.key_runs, cached.searcher))
         return partitions

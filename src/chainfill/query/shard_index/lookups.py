@@ -66,14 +66,7 @@ class IndexLookups:
         self.local_indexes = LocalIndexes(blobs)
         self._client = client
         self._directory = directory
-        self._searchers: dict[tuple[str, PartitionKey], PartitionSearcher] = {}
         self._request_count = 0
-
-    def get_searcher(self, chain_key: str, key: PartitionKey) -> "PartitionSearcher":
-        if (searcher := self._searchers.get((chain_key, key))) is None:
-            searcher = PartitionSearcher(self, chain_key, compute_partition_id(key))
-            self._searchers[chain_key, key] = searcher
-        return searcher
 
     def get_holders(self, shard: int) -> tuple[Holder, ...]:
         return self._directory.get_shard_holders(shard) if self._directory else ()

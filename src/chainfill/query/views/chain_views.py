@@ -16,10 +16,13 @@ from chainfill.query.errors import IncompleteRangeError, QueryError, ReorgError
 from chainfill.query.snapshots import ChainReader
 from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.directory import RETENTION_SECONDS
+from chainfill.query.views.disk_budget import DiskBudget
 from chainfill.query.views.engine_client import EngineClient, EngineTimeoutError
 from chainfill.query.views.maintained_view import Head, MaintainedView
 from chainfill.query.views.messages import ViewPlan
 from chainfill.runtime.fault_isolation import FaultBoundary
+from chainfill.storage.cache.disk import DiskCache
+from chainfill.storage.cache.lru import LruCache
 
 logger = logging.getLogger(__name__)
 
@@ -33,24 +36,25 @@ RETRY_FACTOR = 4
 
 
 class ChainViews:
-    def __init__(self, reader: ChainReader, engine: EngineClient, root: Path) -> None:
+    def __init__(self, reader: ChainReader, engine: EngineClient, root: Path, cache: DiskCache) -> None:
         """`root` has a directory for each chain."""
         self.errors: dict[str, str] = {}
         """By view name, why its last update has failed."""
         self._reader = reader
         self._engine = engine
         self._root = root
+        self._disk_budget = DiskBudget(root, cache)
         self._path = root / reader.replica.chain_key
-        self._views: dict[str, dict[str, View]] = {}
+        self._views = LruCache[dict[str, View]]()
         """By the version of a definition, and by name."""
         self._maintained: dict[str, MaintainedView] = {}
         """By `_get_directory_name`."""
         self._plan_lock = asyncio.Lock()
 
     def get_views(self, definition: ChainDefinition) -> dict[str, View]:
-        if definition.version not in self._views:
-            self._views[definition.version] = list_views(definition)
-        return self._views[definition.version]
+        if (views := self._views.get(definition.version)) is None:
+            views = self._views.put(definition.version, list_views(definition))
+        return views
 
     def find_open_view(self, view: View) -> MaintainedView | None:
         return self._maintained.get(_get_directory_name(view))
@@ -58,6 +62,15 @@ class ChainViews:
     def find_built_block(self, definition: ChainDefinition, view: View) -> int | None:
         maintained = self.find_open_view(view)
         return maintained.find_built_block(definition) if maintained else None
+
+    def find_field_frontiers(self, snapshot: Snapshot, to_block: int | None) -> dict[str, int]:
+        """Return the last block, or -1, of each view that lacks transaction fields at or below `to_block`."""
+        frontiers = {}
+        for name, view in self.get_views(snapshot.definition).items():
+            maintained = self.find_open_view(view)
+            if maintained and (frontier := _limit_by_fields(maintained.plan, snapshot, to_block)) != to_block:
+                frontiers[name] = -1 if frontier is None else frontier
+        return frontiers
 
     async def open_view(self, view: View) -> MaintainedView:
         """Raises a `QueryError`."""
@@ -72,6 +85,7 @@ class ChainViews:
                         self._engine,
                         self._path / name,
                         self._root,
+                        self._disk_budget,
                     )
         return self._maintained[name]
 
@@ -158,6 +172,8 @@ class ChainViews:
     async def _delete_unused_files(self) -> None:
         while True:
             await asyncio.sleep(CLEANUP_INTERVAL_SECONDS)
+            if self._maintained:
+                await asyncio.to_thread(self._disk_budget.evict_objects)
             definitions: dict[str, list[ChainDefinition]] = {}
             for definition in self._reader.replica.state.query_definitions:
                 for view in self.get_views(definition).values():
@@ -175,10 +191,14 @@ class ChainViews:
 
 def _find_ready_block(plan: ViewPlan, snapshot: Snapshot) -> int | None:
     """Return the block through which the timestamps and transaction fields that it reads are fetched."""
-    names, last_block = plan.input_columns, snapshot.watermark
-    if "block_timestamp" in names and snapshot.definition.block_timestamps:
+    last_block = snapshot.watermark
+    if "block_timestamp" in plan.input_columns and snapshot.definition.block_timestamps:
         last_block = snapshot.timestamps.get_frontier(last_block)
-    spec = get_transaction_spec(snapshot.definition)
+    return _limit_by_fields(plan, snapshot, last_block)
+
+
+def _limit_by_fields(plan: ViewPlan, snapshot: Snapshot, last_block: int | None) -> int | None:
+    spec, names = get_transaction_spec(snapshot.definition), plan.input_columns
     if spec and any(f"transaction_{name}" in names for name in spec.identity.transaction_fields):
         last_block = get_frontier(snapshot.derived, [spec], last_block)
     return last_block

@@ -9,7 +9,7 @@ import contextvars
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AsyncExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from enum import StrEnum
 from importlib.metadata import version
@@ -32,9 +32,10 @@ from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
 from chainfill.query.views.definitions import View
 from chainfill.query.views.directory import LayerDirectory, hold_lock, hold_lock_in_turn
+from chainfill.query.views.disk_budget import DiskBudget
 from chainfill.query.views.engine_client import EngineClient
 from chainfill.query.views.layer_output import read_schema
-from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
+from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, LayerWriter, write_layer
 from chainfill.query.views.messages import BLOCK_COLUMN, OutputError, ViewPlan
 from chainfill.query.views.stack_reads import scan_rows
 from chainfill.query.views.stacks import choose_stack, get_stack_end, plan_merges
@@ -108,6 +109,7 @@ class MaintainedView:
         engine: EngineClient,
         path: Path,
         lock_directory: Path,
+        disk_budget: DiskBudget | None = None,
     ) -> None:
         """`lock_directory` is the same for all views of a node."""
         self.view = view
@@ -120,6 +122,7 @@ class MaintainedView:
         schema = read_schema(plan.layer_schema).append(pa.field(BLOCK_COLUMN, pa.int64()))
         self._directory = LayerDirectory(path, schema)
         self._lock_directory = lock_directory
+        self._disk_budget = disk_budget
         versions = LAYER_FORMAT, version("chainfill"), plan.engine_version
         self._plan_digest = xxhash.xxh3_64_hexdigest(
             repr((versions, plan.layer_query, plan.layer_schema)).encode()
@@ -193,6 +196,9 @@ class MaintainedView:
                 return
             stack = choose_stack(self._list_valid_layers(definition), snapshot.watermark)
             for run in reversed(plan_merges(stack, _get_finalized_block(snapshot))):
+                byte_count = sum(page.size for layer in run for page in layer.footer.pages)
+                if self._disk_budget and not self._disk_budget.has_room(byte_count, is_optional=True):
+                    continue
                 footer = self._create_footer(snapshot, run[0].first_block, run[-1].last_block)
                 try:
                     await asyncio.to_thread(self._write_merged_layer, run, footer)
@@ -273,13 +279,20 @@ class MaintainedView:
         try:
             plan = await self._engine.plan_view(self.view, key_values)
             with self._report_disk_errors():
-                with write_layer(self._directory.path, footer) as writer:
+                with self._open_writer(footer, is_optional=True) as writer:
                     await self._engine.write_layer(self.view, plan, snapshot, stack, last_block, writer)
                 layer = Layer(writer.path, self._directory.schema)
                 writer.path.unlink()
         finally:
             self._engine.filtered_builds.release_slot(client)
         return layer
+
+    def _open_writer(self, footer: Footer, is_optional: bool) -> AbstractContextManager[LayerWriter]:
+        def reserve_bytes(byte_count: int) -> None:
+            if self._disk_budget is not None:
+                self._disk_budget.reserve_bytes(byte_count, is_optional)
+
+        return write_layer(self._directory.path, footer, reserve_bytes)
 
     @contextmanager
     def _report_disk_errors(self) -> Iterator[None]:
@@ -358,18 +371,18 @@ class MaintainedView:
                     snapshot
                 ) < last_block:
                     with suppress(OutputError):
-                        return await self._write_layer(snapshot, stack, _get_finalized_block(snapshot))
-                await self._write_layer(snapshot, stack, last_block)
+                        return await self._write_layer(lane, snapshot, stack, _get_finalized_block(snapshot))
+                await self._write_layer(lane, snapshot, stack, last_block)
         except DamagedLayerError:
             self.clear_cache()
 
-    async def _write_layer(self, snapshot: Snapshot, stack: Stack, last_block: int) -> None:
+    async def _write_layer(self, lane: Lane, snapshot: Snapshot, stack: Stack, last_block: int) -> None:
         footer, start_time = (
             self._create_footer(snapshot, get_stack_end(stack) + 1, last_block),
             time.monotonic(),
         )
         try:
-            with write_layer(self._directory.path, footer) as writer:
+            with self._open_writer(footer, is_optional=lane is not Lane.HEAD) as writer:
                 if not stack or any(record.logs for record in _list_records(snapshot, stack, last_block)):
                     await self._engine.write_layer(self.view, self.plan, snapshot, stack, last_block, writer)
         except InvalidRequestError as error:
@@ -386,7 +399,7 @@ class MaintainedView:
             raise described from None
 
     def _write_merged_layer(self, layers: Sequence[Layer], footer: Footer) -> None:
-        with write_layer(self._directory.path, footer) as writer:
+        with self._open_writer(footer, is_optional=True) as writer:
             for batch in scan_rows(layers):
                 writer.append_rows(batch)
 

@@ -194,7 +194,11 @@ class ViewFollower:
             has_update.wait(RETRY_SECONDS)
             has_update.clear()
             update = self._update
-            if (state := update.cursor if name in update.views else update.config_version) == applied_state:
+            state = (
+                update.cursor if name in update.views else update.config_version,
+                update.view_blocks.get(name),
+            )
+            if state == applied_state:
                 continue
             try:
                 self._apply_update(name, update)
@@ -229,7 +233,7 @@ class ViewFollower:
             with self._open_table(name) as (table, _):
                 table.drop_table()
             return
-        if (to_block := update.to_block) is None:
+        if (to_block := update.view_blocks.get(name, update.to_block)) is None or to_block < 0:
             try:
                 self._copy_view(name, -1, -1, may_reload=False)
             except _ReloadError:  # Its rows are void, and the server has no block to replace them from.

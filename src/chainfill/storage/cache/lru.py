@@ -3,6 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Hashable
 from dataclasses import dataclass
+from math import inf
 from time import monotonic
 from typing import Generic, TypeVar
 
@@ -21,7 +22,8 @@ class _Entry(Generic[Value]):
 
 
 class LruCache(Generic[Value]):
-    def __init__(self, capacity: int) -> None:
+    def __init__(self, capacity: float = inf) -> None:
+        """`put` evicts the entries that exceed `capacity`, and those that have been idle."""
         self._capacity = capacity
         self._size = 0
         self._entries: OrderedDict[Hashable, _Entry[Value]] = OrderedDict()
@@ -33,7 +35,7 @@ class LruCache(Generic[Value]):
         entry.use_time = monotonic()
         return entry.value
 
-    def put(self, key: Hashable, value: Value, size: int) -> Value:
+    def put(self, key: Hashable, value: Value, size: int = 0) -> Value:
         now = monotonic()
         if key not in self._entries:
             self._entries[key] = _Entry(value, size + _ENTRY_OVERHEAD_BYTES, now)
