@@ -177,11 +177,12 @@ async def test_layers_stay_within_the_capacity_of_the_cache(server):
     with pytest.raises(UnavailableError, match="--cache-gib"):
         await server.read_block(20)
     assert await server.read_block() == 39
-    await server.chain.save_blocks(5)
     with pytest.raises(UnavailableError, match="--cache-gib"):
-        await server.read_block()
+        for _ in range(5):
+            await server.chain.save_blocks(5)
+            await server.read_block()
     cache.capacity *= 100
-    assert await server.read_block() == 44
+    assert await server.read_block() == len(server.chain.blocks) - 1
 
 
 def test_layers_displace_cached_objects(tmp_path):

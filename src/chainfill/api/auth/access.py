@@ -44,7 +44,7 @@ MAX_OPEN_REQUESTS_PER_PROCESS = 8192
 """A client gets one only while it has fewer than are left."""
 MAX_UNSENT_BYTES_PER_CLIENT = 64 << 20
 """On one process, of large responses that the client has not read yet."""
-MAX_UNSENT_BYTES_PER_PROCESS = 192 << 20
+MAX_UNSENT_BYTES_PER_PROCESS = 128 << 20
 """A response may take half of what is left, so the largest ones are refused first."""
 RENDERED_ROW_BYTES = 1024
 """A little more than a typical event's JSON."""

@@ -17,6 +17,7 @@ class DiskBudget:
         self._used_bytes = 0
         self._unmeasured_bytes = cache.capacity
         self._unreported_bytes = 0
+        self._has_refused = False
 
     def has_room(self, byte_count: int, is_optional: bool) -> bool:
         capacity = self._cache.capacity
@@ -24,6 +25,7 @@ class DiskBudget:
         if self._used_bytes > limit or self._unmeasured_bytes >= capacity // SWEEPS_PER_CAPACITY:
             self._used_bytes = sum(size for _, size, _ in measure_directory(self._root))
             self._unmeasured_bytes = 0
+        self._has_refused |= self._used_bytes > limit
         return self._used_bytes <= limit
 
     def reserve_bytes(self, byte_count: int, is_optional: bool) -> None:
@@ -38,5 +40,8 @@ class DiskBudget:
     def evict_objects(self) -> None:
         """Make room in the cache for what was written. This blocks on the disk."""
         byte_count, self._unreported_bytes = self._unreported_bytes, 0
-        if byte_count:
+        has_refused, self._has_refused = self._has_refused, False
+        if has_refused:
+            self._cache.evict()  # It also measures the capacity, which follows the disk's free space.
+        elif byte_count:
             self._cache.record_write(byte_count)
