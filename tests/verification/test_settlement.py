@@ -34,7 +34,18 @@ CASES = {
     "root_adds_a_log": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A]), (1, PROVEN, [A, B])], [A, B]),
     "root_corrects_a_log": ([A, ALTERED], [(0, QUERY, [A, ALTERED]), (1, PROVEN, [A, B])], [A, B]),
     "root_removes_a_log": ([A, B], [(0, QUERY, [A, B]), (1, QUERY, [A]), (1, PROVEN, [A])], [A]),
-    "root_refuses_a_false_log": ([A], [(0, QUERY, [A, FALSE]), (0, PROVEN, [A]), (1, QUERY, [A])], [A]),
+    "root_refuses_a_false_log": ([A], [(0, QUERY, [A, FALSE]), (0, PROVEN, [A]), (1, QUERY, [A])], None),
+    "other_endpoint_removes_no_unlisted_log": (
+        [A, FALSE],
+        [(0, QUERY, [A, FALSE]), (0, PROVEN, [A]), (1, QUERY, [A])],
+        None,
+    ),
+    "unlisted_log_is_disputed_without_a_root": ([A], [(0, QUERY, [A, FALSE]), (1, QUERY, [A])], None),
+    "unlisted_log_of_both_endpoints_is_added": (
+        [A],
+        [(0, QUERY, [A, FALSE]), (0, PROVEN, [A]), (1, QUERY, [A, FALSE])],
+        [A, FALSE],
+    ),
     "root_keeps_a_system_log_that_no_query_shows": (
         [A, SYSTEM],
         [(0, QUERY, [A]), (0, PROVEN, [A]), (1, QUERY, [A])],
@@ -63,7 +74,8 @@ CASES = {
     "query_numbers_the_block": ([A], [(0, QUERY, [A, RENUMBERED]), (0, PROVEN, [A, B])], [A, RENUMBERED]),
     "refuted_witness_confirms_nothing": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A])], None),
     "other_witness_confirms": ([A], [(0, MISMATCH, [A]), (1, QUERY, [A])], [A]),
-    "shown_log_is_added": ([A], [(0, QUERY, [A]), (0, CONSISTENT, [A]), (1, QUERY, [A, B])], [A, B]),
+    "shown_log_is_added": ([A], [(0, QUERY, [A]), (1, QUERY, [A, B])], [A, B]),
+    "receipts_dispute_a_shown_log": ([A], [(0, QUERY, [A]), (0, CONSISTENT, [A]), (1, QUERY, [A, B])], None),
     "receipts_of_both_endpoints_remove_a_log": ([A, B], [(0, QUERY, [A, B]), *AGREED_RECEIPTS], [A]),
     "receipts_of_both_endpoints_remove_a_copy": ([A, COPY], [(0, QUERY, [A, COPY]), *AGREED_RECEIPTS], [A]),
     "receipts_remove_a_log_of_their_transaction_that_no_query_shows": (
@@ -113,11 +125,25 @@ def test_log_outside_the_root_is_added_and_kept_where_the_chain_has_such_logs():
     )
 
 
-def test_chain_with_system_logs_keeps_them_but_no_log_far_beyond_the_block():
-    false = replace(FALSE, log_index=3, transaction_hash=b"f" * 32)
-    shown, proven = build_batch([A, SYSTEM, false]), build_batch([A])
-    readings = [Reading(0, shown), Reading(1, proven), Reading(1, proven, PROVEN)]
-    assert settle_block(shown, readings, HEADER, True).logs == build_batch([A, SYSTEM])
+@pytest.mark.parametrize(("transaction_count", "is_kept"), [(0, False), (499, False), (501, True)])
+def test_system_log_that_an_endpoint_lacks_needs_the_transactions_before_it(transaction_count, is_kept):
+    late = replace(FALSE, log_index=3, transaction_hash=b"f" * 32)
+    shown, proven = build_batch([A, SYSTEM, late]), build_batch([A])
+    readings = [
+        Reading(0, shown, transaction_count=transaction_count),
+        Reading(1, proven),
+        Reading(1, proven, PROVEN),
+    ]
+    result = settle_block(shown, readings, HEADER, True)
+    assert result.logs == shown if is_kept else isinstance(result, Undecided)
+
+
+@pytest.mark.parametrize(("log_indexes", "is_added"), [([0, 2], True), ([0], False), ([0, 1, 2], False)])
+def test_receipts_that_skip_the_index_of_a_log_do_not_dispute_it(log_indexes, is_added):
+    served, shown = build_batch([A]), build_batch([A, B])
+    receipts = Reading(1, served, Consistent(True), log_indexes=np.array(log_indexes, np.uint32))
+    result = settle_block(served, [Reading(0, shown), Reading(1, served), receipts], HEADER, False)
+    assert result.logs == shown if is_added else isinstance(result, Undecided)
 
 
 @pytest.mark.parametrize(
@@ -126,7 +152,6 @@ def test_chain_with_system_logs_keeps_them_but_no_log_far_beyond_the_block():
         (PROVEN, True, True, False, True),
         (PROVEN, False, False, True, False),
         (Consistent(True), False, False, True, False),
-        (Consistent(True), True, False, False, False),
         (Consistent(True), False, True, False, False),
         (Consistent(False), False, False, False, False),
     ],
@@ -155,15 +180,15 @@ HONEST_READINGS = (1, QUERY, [A]), (1, EXACT_BLOOM, [A])
     [
         (OUTSIDE_BLOOM, HONEST_READINGS, False, True),
         (OUTSIDE_BLOOM, HONEST_READINGS, True, False),
-        (B, HONEST_READINGS, False, False),
+        (B, HONEST_READINGS, False, True),
         (replace(SYSTEM, address=b"f" * 20), HONEST_READINGS, False, False),
-        (OUTSIDE_BLOOM, [(1, QUERY, [A]), (1, CONSISTENT, [A])], False, False),
+        (OUTSIDE_BLOOM, [(1, QUERY, [A]), (1, CONSISTENT, [A])], False, True),
         (OUTSIDE_BLOOM, [(1, QUERY, [A, OUTSIDE_BLOOM]), (1, EXACT_BLOOM, [A])], False, False),
         (OUTSIDE_BLOOM, [(1, EXACT_BLOOM, [A])], False, False),
     ],
 )
 @pytest.mark.parametrize("is_stored", [False, True])
-def test_block_is_refused_if_the_bloom_and_another_endpoint_exclude_a_shown_log(
+def test_block_is_refused_if_the_receipts_of_another_endpoint_lack_a_shown_log(
     log, other_readings, has_logs_outside_root, is_refused, is_stored
 ):
     readings = [(0, QUERY, [A, log]), (0, CONSISTENT, [A, log]), *other_readings]
@@ -171,8 +196,14 @@ def test_block_is_refused_if_the_bloom_and_another_endpoint_exclude_a_shown_log(
     assert logs == (None if is_refused else build_batch([A, log]))
 
 
-def test_stored_log_that_the_bloom_excludes_is_neither_removed_nor_served():
-    assert settle_logs([A, OUTSIDE_BLOOM], HONEST_READINGS, header=BLOOM_HEADER) is None
+@pytest.mark.parametrize("log", [OUTSIDE_BLOOM, B])
+def test_stored_log_that_exact_receipts_lack_is_neither_removed_nor_served(log):
+    assert settle_logs([A, log], HONEST_READINGS, header=BLOOM_HEADER) is None
+
+
+def test_receipts_that_miss_the_bloom_dispute_no_log_of_those_that_reproduce_it():
+    readings = [(0, QUERY, [A, B]), (0, EXACT_BLOOM, [A, B]), (1, QUERY, [A]), (1, CONSISTENT, [A])]
+    assert settle_logs([A], readings) == build_batch([A, B])
 
 
 def test_receipt_outside_the_root_removes_no_log_before_the_profile_is_shared():

@@ -8,8 +8,10 @@
    Otherwise the block is undecided.
 4. A log that nothing shows any more may have been pruned. It is false if the root excludes it from the
    receipt of its transaction.
-5. Without a root, a log of a listed transaction leaves the block undecided if the bloom excludes it, and an
-   endpoint whose receipts reproduce that bloom lacks it. It is false, unless it is a listed system log.
+5. Without a root, a log of a listed transaction leaves the block undecided if every route of an endpoint with
+   complete receipts lacks it, unless these skip its `logIndex`. A false log and an omission look alike.
+6. So does a log of an unlisted transaction that another endpoint lacks, unless the endpoint that shows it
+   also shows the transactions before it. No header commits to a system transaction, so nothing refutes one.
 """
 
 from collections.abc import Iterable, Sequence
@@ -24,16 +26,17 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_comparison import match_any_hash, merge_responses
-from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.rpc.validation import sort_logs
 from chainfill.verification.comparison import have_same_logs
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
 
-MAX_SYSTEM_TRANSACTIONS = 16
-"""Their indexes follow those of the header's transactions. A log far beyond needs every endpoint's word."""
 DISPUTED_LOG_REASON = (
-    "its bloom and an endpoint's receipts exclude a log, which `chainfill repair` removes once no endpoint "
-    "serves it"
+    "an endpoint's receipts lack a log that another read has, and no receiptsRoot decides. If that log is "
+    "false, `chainfill repair` removes it once no endpoint serves it"
+)
+UNLISTED_LOG_REASON = (
+    "only some endpoints serve a log of a transaction that its header does not list. If that log is false, "
+    "`chainfill repair` removes it once no endpoint serves it"
 )
 
 
@@ -46,6 +49,10 @@ class Reading(NamedTuple):
     """Of the receipts that had them. None for `eth_getLogs`."""
     transaction_hashes: bytes = b""
     """Of those receipts, concatenated. Empty if some of them may lie outside the root."""
+    transaction_count: int = 0
+    """The endpoint shows this many consecutive transactions, system transactions included. 0 if not read."""
+    log_indexes: NDArray[np.uint32] = np.empty(0, np.uint32)
+    """Of all logs of those receipts, whatever their source."""
 
 
 class Settled(NamedTuple):
@@ -83,6 +90,8 @@ def settle_block(
         )
     if proven is None and header and not has_logs_outside_root and _has_disputed_log(logs, readings, header):
         return Undecided(DISPUTED_LOG_REASON, endpoint_count)
+    if header and readings and _has_unexplained_log(logs, readings, header):
+        return Undecided(UNLISTED_LOG_REASON, endpoint_count)
     if proven is None and have_same_logs(logs, stored) and _is_refuted(stored, readings):
         return Undecided("no endpoint serves receipts that reproduce its receiptsRoot")
     # Receipts may number logs in another way than `eth_getLogs`, which has numbered the other blocks.
@@ -125,27 +134,65 @@ def has_exact_receipts(reading: Reading) -> bool:
 
 
 def _has_disputed_log(logs: LogBatch, readings: Sequence[Reading], header: BlockHeader) -> bool:
-    """Tell whether rule 5 applies to one of `logs`."""
-    witnesses = {item.endpoint_index for item in readings if has_exact_receipts(item)}
-    witnesses &= {item.endpoint_index for item in readings if item.verdict is None}
-    bloom = int.from_bytes(header.logs_bloom or b"")
-    for index in witnesses:
-        own = (item.logs for item in readings if item.endpoint_index == index)
-        lacked = reduce(subtract_shown_logs, own, logs)
-        if compute_logs_bloom(lacked.take(_find_listed_transactions(lacked, header))) & ~bloom:
-            return True
-    return False
+    """Tell whether rule 5 applies to one of `logs`.
+
+    Receipts that do not reproduce the bloom may be pruned. They dispute only a log that is still shown, and
+    only if no receipts do reproduce it.
+    """
+    listed = logs.take(_find_listed_transactions(logs, header))
+    receipts = [item for item in readings if isinstance(item.verdict, Consistent)]
+    if exact_receipts := list(filter(has_exact_receipts, receipts)):
+        receipts = exact_receipts
+    else:
+        listed = subtract_shown_logs(listed, _subtract_readings(listed, readings))
+    endpoints = _list_queried_endpoints(readings)
+    return any(
+        not _skips_indexes(item, _subtract_readings(listed, readings, item.endpoint_index))
+        for item in receipts
+        if item.endpoint_index in endpoints
+    )
+
+
+def _skips_indexes(receipts: Reading, lacked: LogBatch) -> bool:
+    """Tell whether the numbering of `receipts` has a gap for each `lacked` log, which shows an omission."""
+    indexes = receipts.log_indexes
+    return bool(((lacked.log_index < indexes.max(initial=0)) & ~np.isin(lacked.log_index, indexes)).all())
+
+
+def _has_unexplained_log(logs: LogBatch, readings: Sequence[Reading], header: BlockHeader) -> bool:
+    """Tell whether rule 6 applies to one of `logs`."""
+    if header.transaction_count is None:
+        return False
+    end_index = max(header.transaction_count, *(item.transaction_count for item in readings))
+    unexplained = logs.take(find_later_transactions(logs, end_index))
+    unexplained = unexplained.take(~_find_listed_transactions(unexplained, header))
+    endpoints = _list_queried_endpoints(readings)
+    if len(endpoints) < 2:
+        return False
+    shown = subtract_shown_logs(unexplained, _subtract_readings(unexplained, readings))
+    return any(_subtract_readings(shown, readings, index) for index in endpoints)
+
+
+def find_later_transactions(logs: LogBatch, transaction_index: int) -> NDArray[np.bool_]:
+    """Some nodes give a system transaction a negative index, of which the low 32 bits are stored."""
+    return logs.transaction_index.astype(np.int32) > transaction_index
+
+
+def _list_queried_endpoints(readings: Sequence[Reading]) -> set[int]:
+    return {item.endpoint_index for item in readings if item.verdict is None}
+
+
+def _subtract_readings(
+    logs: LogBatch, readings: Sequence[Reading], endpoint_index: int | None = None
+) -> LogBatch:
+    """Return those of `logs` that all `readings` lack, or all that are of `endpoint_index`."""
+    shown = (item.logs for item in readings if endpoint_index in (None, item.endpoint_index))
+    return reduce(subtract_shown_logs, shown, logs)
 
 
 def _find_listed_transactions(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
     listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
     return np.isin(compute_checksums(logs.transaction_hash.view(np.int64)), listed)
-
-
-def _find_possible_indexes(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
-    """Some nodes give a system transaction a negative index, of which the low 32 bits are stored."""
-    end_index = (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
-    return logs.transaction_index.astype(np.int32) < end_index
 
 
 def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:
@@ -186,15 +233,12 @@ def _add_logs_outside_root(
     outside = unite_outside_logs(versions)
     if outside:
         is_listed = _find_listed_transactions(outside, header) & (not has_logs_outside_root)
-        # An index counts only against a log that some endpoint shows: all of them may have pruned it.
-        is_shown = match_any_hash(outside, unite_outside_logs(item.logs for item in queried)) >= 0
-        fits_block = _find_possible_indexes(outside, header) | ~is_shown
         # Some nodes list a system transaction, so the only endpoint's receipts remove no stored log.
         is_kept = ~is_listed | (match_any_hash(outside, stored) >= 0)
-        endpoints = {reading.endpoint_index for reading in queried}
+        endpoints = _list_queried_endpoints(readings)
         for index in endpoints if len(endpoints) > 1 else ():
             shown = unite_outside_logs(item.logs for item in queried if item.endpoint_index == index)
-            is_kept &= (fits_block & ~is_listed) | (match_any_hash(outside, shown) >= 0)
+            is_kept &= ~is_listed | (match_any_hash(outside, shown) >= 0)
         outside = outside.take(is_kept)
     if not outside:
         return proven

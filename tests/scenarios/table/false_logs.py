@@ -7,8 +7,10 @@ from tests.scenarios.chain import CREATION_TOPIC, FACTORY, OWN, TOPIC, Chain, Lo
 from tests.scenarios.faults import (
     NO_RECEIPTS,
     After,
+    Alter,
     During,
     EditLogs,
+    Omit,
     Reply,
     Route,
     Stage,
@@ -41,6 +43,9 @@ FALSE_LOGS = {
 }
 """The root refutes these."""
 LISTED_EVENT, LISTED_CREATION = FALSE_LOGS.values()
+ADMITTED_EVENT = replace(LISTED_EVENT, block=207)
+"""Its transaction has a true event of the same contract."""
+FAR_INDEX = {"transactionIndex": hex(900)}
 EARLY_CREATION = replace(LISTED_CREATION, block=5)
 SYSTEM_LOGS = {
     "event_of_no_transaction": FALSE_EVENT,
@@ -230,6 +235,46 @@ ROWS = [
             **REPAIR,
         )
         for name, log in FALSE_LOGS.items()
+    ),
+    *(
+        Scenario(
+            f"{name}_is_served_by_endpoint_{index}",
+            expected,
+            faults[index],
+            CHAIN,
+            other_endpoints=[Endpoint(*faults[1 - index])],
+            expected_without_root=STALLED,
+        )
+        for name, expected, fault in (
+            ("event_that_the_bloom_admits", EXACT, add_log(ADMITTED_EVENT, Route.DATA)),
+            ("event_of_no_transaction", STALLED, add_log(FALSE_EVENT)),
+        )
+        for faults in [([fault], [])]
+        for index in range(2)
+    ),
+    Scenario(
+        "disputed_event_that_the_bloom_admits_is_repaired",
+        EXACT,
+        [During(Stage.BACKFILL, add_log(ADMITTED_EVENT, Route.DATA), seconds=FAULT_SECONDS)],
+        CHAIN,
+        other_endpoints=[Endpoint()],
+        variants=WITHOUT_ROOT,
+        **REPAIR,
+    ),
+    *(
+        Scenario(
+            f"added_endpoint_lacks_a_system_log_{name}",
+            expected,
+            [*faults],
+            replace(CHAIN, system=[FALSE_BLOCK] * count),
+            other_endpoints=[Endpoint(Omit(lambda log, _: log.is_system), is_added=True)],
+            min_hold_seconds=60,
+            **RESTART,
+        )
+        for name, expected, count, faults in (
+            ("far_beyond_the_block", STALLED, 1, [Alter(lambda log, _: log.is_system, FAR_INDEX)]),
+            ("after_20_others", EXACT, 21, []),
+        )
     ),
     build_row(
         "repair_keeps_the_events_of_pruned_blocks",

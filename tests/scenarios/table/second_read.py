@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from functools import partial
 
 from tests.scenarios.chain import Chain, Scattered, format_block_hash
 from tests.scenarios.faults import (
@@ -24,7 +25,7 @@ from tests.scenarios.faults import (
     cap_results,
     match_all,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import format_foreign_hash, omit_across, omit_blocks
 
 RARE_BLOCKS = [1_450]
@@ -37,6 +38,10 @@ RECHECK_REQUIRED = {"required_assurance": "rechecked"}
 
 def is_range_query(call):
     return call.route == Route.RANGE
+
+
+def is_rare_log(index, log, _):
+    return log.block in RARE_BLOCKS and log.index == index
 
 
 def fail_at_block(number, seconds):
@@ -94,15 +99,19 @@ ROWS = [
         )
         for boundary in (6_814, 12_040)
     ),
-    Scenario(
-        "honest_endpoint_fails_for_8_seconds_at_the_omitted_log",
-        EXACT,
-        [Omit(lambda log, _: log.block in RARE_BLOCKS and log.row % 2, Route.DATA), RANGE_CAP],
-        replace(QUIET_CHAIN, own=[20, *RARE_BLOCKS * 2, 2_800]),
-        variants=WITHOUT_ROOT,
-        endpoint_options=NO_BLOCK_CHECK,
-        chain_options=RECHECK_REQUIRED,
-        other_endpoints=[Endpoint(fail_at_block(RARE_BLOCKS[0], 8), RANGE_CAP, **NO_BLOCK_CHECK)],
+    *(
+        Scenario(
+            f"honest_endpoint_fails_for_8_seconds_at_the_omitted_{name}",
+            expected,
+            [Omit(partial(is_rare_log, index), Route.DATA), RANGE_CAP],
+            replace(QUIET_CHAIN, own=[20, *RARE_BLOCKS * 2, 2_800]),
+            variants=WITHOUT_ROOT,
+            endpoint_options=NO_BLOCK_CHECK,
+            chain_options=RECHECK_REQUIRED,
+            other_endpoints=[Endpoint(fail_at_block(RARE_BLOCKS[0], 8), RANGE_CAP, **NO_BLOCK_CHECK)],
+        )
+        # Only a gap in the receipts' `logIndex` tells an omission from the other endpoint's false log.
+        for name, index, expected in (("log", 0, EXACT), ("last_log", 1, STALLED))
     ),
     *(
         Scenario(

@@ -30,6 +30,7 @@ from tests.scenarios.scenario import (
     WITH_ROOT,
     WITHOUT_ROOT,
     Endpoint,
+    Outcome,
     Scenario,
 )
 from tests.scenarios.table.common import lack_headers_below, omit_blocks
@@ -96,6 +97,10 @@ SPECIAL_OMISSIONS = {
 OMISSIONS = {
     name: (faults, CHAIN) for name, faults in (QUERY_OMISSIONS | TOTAL_OMISSIONS).items()
 } | SPECIAL_OMISSIONS
+UNDECIDABLE_WITHOUT_ROOT = "rare_logs_also_in_receipts", "rare_logs_are_altered_also_in_receipts"
+SKIPPED_INDEX = Omit(lambda log, _: log.block in RARE_BLOCKS and log.index == 0, Route.DATA)
+"""The receipts then start at `logIndex` 1, which tells this omission from another endpoint's false log."""
+OWN_CHAIN = replace(CHAIN, other=())
 PROVEN, RECHECK_REQUIRED = ({"required_assurance": level} for level in ("proven", "rechecked"))
 
 ROWS = [
@@ -108,7 +113,7 @@ ROWS = [
             other_endpoints=[Endpoint(RANGE_CAP)],
             timeout_seconds=120,
             # Without a root, nothing shows which of two self-consistent endpoints has the right data.
-            expected_without_root=STALLED if name == "rare_logs_are_altered_also_in_receipts" else None,
+            expected_without_root=STALLED if name in UNDECIDABLE_WITHOUT_ROOT else None,
         )
         for name, (faults, chain) in OMISSIONS.items()
     ),
@@ -161,6 +166,25 @@ ROWS = [
         restart_block=790,
         is_every_query_wrong=True,
         exact_variants=WITH_ROOT,
+        expected_without_root=RECHECKED | {Outcome.WITHDRAWN},
+    ),
+    *(
+        Scenario(
+            f"receipts_skip_a_log_index_{name}",
+            expected,
+            [*faults, RANGE_CAP],
+            OWN_CHAIN,
+            variants=WITHOUT_ROOT,
+            other_endpoints=[endpoint],
+            restart_block=790 if endpoint.is_added else None,
+            is_every_query_wrong=expected is RECHECKED,
+            timeout_seconds=120,
+        )
+        for name, expected, faults, endpoint in (
+            ("beside_an_honest_endpoint", EXACT, [SKIPPED_INDEX], Endpoint(RANGE_CAP)),
+            ("until_an_honest_one_is_added", RECHECKED, [SKIPPED_INDEX], Endpoint(RANGE_CAP, is_added=True)),
+            ("on_an_added_endpoint", EXACT, [], Endpoint(SKIPPED_INDEX, RANGE_CAP, is_added=True)),
+        )
     ),
     Scenario(
         "second_endpoint_across_restarts",
@@ -184,6 +208,7 @@ ROWS = [
         CHAIN,
         other_endpoints=[Endpoint(Omit(is_rare_single, Route.DATA), RANGE_CAP, is_added=True)],
         restart_block=790,
+        expected_without_root=STALLED,
     ),
     Scenario(
         "altering_endpoint_is_added_later",

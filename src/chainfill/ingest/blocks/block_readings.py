@@ -13,7 +13,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
-from chainfill.verification.settlement import Reading
+from chainfill.verification.settlement import Reading, find_later_transactions
 from chainfill.verification.verdicts import Mismatch, Unavailable
 
 RECEIPT_ATTEMPTS = 4
@@ -32,6 +32,8 @@ class BlockRoutes(NamedTuple):
     by_range: QueriedLogs | None
     by_hash: QueriedLogs | None = None
     receipts: VerifiedBlock | None = None
+    transaction_count: int = 0
+    """See `Reading`."""
 
 
 async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], number: int) -> BlockRoutes:
@@ -43,15 +45,32 @@ async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], numb
         [receipts] = await fetch_verified_blocks(client, [header])
         if not isinstance(receipts.verdict, Mismatch):
             break
-    return BlockRoutes(header, by_range, by_hash, receipts)
+    shown = [item.logs for item in (by_range, by_hash) if item is not None]
+    return BlockRoutes(header, by_range, by_hash, receipts, await _count_transactions(client, header, shown))
+
+
+async def _count_transactions(client: EndpointClient, header: BlockHeader, shown: Sequence[LogBatch]) -> int:
+    """The system transactions between the listed ones and a `shown` log may match none of the filters."""
+    count = header.transaction_count
+    if count is None or not any(find_later_transactions(logs, count).any() for logs in shown):
+        return 0
+    [unfiltered] = await query_by_hash(client, [LogFilter(None, None)], [header])
+    batches = [*shown, unfiltered.logs] if unfiltered else shown
+    indexes = {index for logs in batches for index in logs.transaction_index.tolist()}
+    while count in indexes:
+        count += 1
+    return count
 
 
 def list_readings(endpoint_index: int, routes: BlockRoutes) -> list[Reading]:
     queries = (item for item in (routes.by_range, routes.by_hash) if item is not None)
-    readings = [Reading(endpoint_index, item.logs) for item in queries]
+    readings = [
+        Reading(endpoint_index, item.logs, transaction_count=routes.transaction_count) for item in queries
+    ]
     if (receipts := routes.receipts) and (receipts.logs or not isinstance(receipts.verdict, Unavailable)):
         hashes = b"" if receipts.may_have_system_receipts else receipts.transaction_hashes
-        readings.append(Reading(endpoint_index, receipts.logs, receipts.verdict, hashes))
+        logs = receipts.logs
+        readings.append(Reading(endpoint_index, logs, receipts.verdict, hashes, log_indexes=logs.log_index))
     return readings
 
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from chainfill.ingest.admission.history import admit_endpoint
 from chainfill.ingest.admission.ranges import ServedQuery
 from chainfill.ingest.admission.witnesses import Query, draw_window, list_log_blocks
-from chainfill.ingest.blocks.block_readings import read_routes
+from chainfill.ingest.blocks.block_readings import list_readings, read_routes
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
@@ -164,12 +164,13 @@ class CrossCheck:
         identities = {(header.hash, header.receipts_root) for header in headers}
         if len(identities) > 1 or (served.logs.block_hash != log_hash).any():
             return None
-        readings = [shown]
+        query, readings = Query(self._log_filter, range(number, number + 1)), [shown]
         for index, item in zip(indexes, routes, strict=True):
-            readings += (Reading(index, queried.logs) for queried in (item.by_range, item.by_hash) if queried)
-            if item.receipts and not isinstance(item.receipts.verdict, Unavailable):
-                own_logs = Query(self._log_filter, range(number, number + 1)).select_logs(item.receipts.logs)
-                readings.append(Reading(index, own_logs, item.receipts.verdict))
+            readings += (
+                reading._replace(logs=query.select_logs(reading.logs))
+                for reading in list_readings(index, item)
+                if not isinstance(reading.verdict, Unavailable)
+            )
         return settle_block(
             served.logs,
             [item for item in readings if (item.logs.block_hash == log_hash).all()],

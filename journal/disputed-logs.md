@@ -1,0 +1,32 @@
+# A log that one endpoint serves and another lacks
+
+**Problem.** Without a root that covers it, such a log is either false or omitted. Two rules guessed, and each guess had its bug:
+
+| Guess | Bug |
+|---|---|
+| A log 16 or more transactions beyond the block is false | [A true system log was removed](bug-far-system-log-removed.md) |
+| A shown log beats an omission if the bloom admits it | [A false log was served](bug-false-log-that-the-bloom-admits.md) |
+
+**Decision.** A log is removed only by a root or by the receipts of two endpoints, as before. It is kept only beside evidence. Otherwise the block is refused, and `stall_reason` names the remedy.
+
+| The log's transaction | Evidence that keeps it |
+|---|---|
+| Listed | The endpoint that lacks it has no complete receipts. Or they skip its `logIndex`. Or they miss the bloom, which another endpoint's reproduce |
+| Not listed | The endpoint that shows it also shows every transaction between the header's and that one. That takes one query without a filter, and only for such a block |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse whenever complete receipts lack the log | 15 rows of the scenario table went from exact to stalled. With the gap in `logIndex` as evidence, 4 remain, whose omitted log is the last of its block |
+| Keep an unlisted log if the chain's profile has system logs | Not built. The profile learns that from the suspect's own queries |
+| Refuse every unlisted log that an endpoint lacks | Not built. Providers are reported to differ in Polygon's state syncs, which would stall every such pair |
+| Let two endpoints outvote a third | Not built. Two URLs may be one provider |
+
+## Cost
+
+Two faults that were settled by a guess now stall the chain until an operator removes the faulty endpoint: a false log far beyond its block, and without a root an omission of a block's last log from the receipts too.
+The rows `second_endpoint_rare_logs_also_in_receipts`, `honest_endpoint_is_added_later`, `faulty_endpoint_is_added_later` and `honest_endpoint_fails_for_8_seconds_at_the_omitted_last_log` therefore allow a stall without a root.
+Each has a twin whose receipts skip an index, and which must be exact.
+
+**What remains.** A false log of an unlisted transaction that directly follows the header's is served. So is, without a root, any false log beside an honest endpoint without receipts.
