@@ -288,6 +288,9 @@ class ChainClient:
         except RpcError as error:
             report.outcome = Outcome.UNAVAILABLE
             report.error = str(error).removeprefix(f"{client.endpoint.label}: ")
+        except Exception as error:  # After CANCELLED, the pool would repeat the probe without a backoff.
+            report.outcome, report.error = Outcome.UNAVAILABLE, f"its admission has failed: {error!r}"
+            raise
         finally:
             self._permits.report(report)
 
