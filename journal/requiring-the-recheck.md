@@ -14,9 +14,8 @@ They store `"fetched"` as an unset field, whether the file named it or not.
 | Leave it to the file | An unchanged file then fast-forwards, but not after any `apply`. Most clusters would keep the old level |
 | The first start gives each such chain the default, as a config change (chosen) | The old config answers until the saved blocks have the level, which those of 0.2.0 mostly have. A file that names `"fetched"` keeps it, and is now stored by name |
 
-If the provider no longer has blocks that were never rechecked, that change stays pending, and so does any later one, until the chain names `"fetched"`.
-That is open, with a strict expected failure in `tests/end_to_end/test_default_level_after_pruning.py`. Falling back to `"fetched"` would silently drop the second read of all later blocks too,
-and marking the pruned blocks as rechecked would overstate them. A fix needs a stored block below which the level is not required, which the watermark and the promotions respect and `rechecked_block` does not.
+Blocks that the provider no longer has [are waived](bug-pruned-blocks-hold-the-default-level.md). Falling back to `"fetched"` would silently drop the second read of all later blocks too,
+and marking the pruned blocks as rechecked would overstate them.
 
 ## What the change showed
 

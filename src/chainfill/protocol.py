@@ -79,6 +79,8 @@ class Task(Struct, frozen=True):
     """By block number. They replace what the provider returns for a block whose saved rows were wrong."""
     portal: PortalAccess | None = None
     """Set if the task reads from the chain's portal."""
+    repaired_blocks: tuple[int, int] | None = None
+    """A repair fetches only these, and copies the rows of its other blocks. None stands for all."""
 
     @property
     def is_merge(self) -> bool:
@@ -138,6 +140,8 @@ class VerificationTask(Struct, frozen=True):
     """Between the reports of a task that is not in the background."""
     has_excluded_endpoint: bool = False
     """`limits` lacks an endpoint that may have the blocks, and so may have caused their marks."""
+    searches_history: bool = False
+    """The recheck first finds out whether its endpoint has pruned blocks since the backfill."""
     is_repair_pending: bool = False
     """An operator's repair may have removed a log from some of `records`, and not yet from the others."""
 
@@ -171,6 +175,8 @@ class VerificationReport(Struct, tag=18):
     disputed_blocks: dict[int, int] = {}
     """Those of them that have two versions, each with the number of endpoints that have answered."""
     wrong_blocks: list[WrongBlock] = []
+    history_start: int | None = None
+    """The result of `VerificationTask.searches_history`."""
     repaired_blocks: list[int] = []
     """They were marked as wrong, and all of their records now have the settled logs."""
     excess_rates: dict[str, tuple[float, float, float, bool]] = {}

@@ -6,7 +6,11 @@ import msgspec
 import pytest
 
 from chainfill.coordinator.maintenance import suspect_ranges
-from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, RepairTracker
+from chainfill.coordinator.maintenance.repair.tracker import (
+    MAX_RETRY_SECONDS,
+    PRUNED_TIMEOUT_SECONDS,
+    RepairTracker,
+)
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
@@ -87,6 +91,35 @@ def test_attempt_does_not_count_for_a_later_request(state, tracker):
         tracker.record_success(attempt, attempt.record)
         tracker.end_attempt(record_id)
     assert (tracker.is_complete(REQUEST), tracker.is_complete(later)) == (True, False)
+
+
+def test_attempt_counts_only_for_the_blocks_that_it_has_fetched(state, tracker):
+    record = state.records["low"]
+    assert tracker.get_pending_blocks(record) == (5, 5)
+    tracker.start_attempt("attempt", record, (5, 5))
+    tracker.add_creation_change(7, 7)
+    tracker.record_success(tracker.attempts["attempt"], record)
+    assert tracker.get_pending_blocks(record) == (7, 7)
+
+
+@pytest.mark.parametrize(
+    ("command_id", "oldest_block", "has_changed_creation", "is_abandoned"),
+    [
+        ("command", 6, False, True),
+        ("command", 5, False, False),
+        ("command", 6, True, False),
+        ("", 6, False, False),
+    ],
+)
+def test_command_for_pruned_blocks_is_abandoned(
+    state, command_id, oldest_block, has_changed_creation, is_abandoned
+):
+    tracker = RepairTracker(state)
+    tracker.add_request(request := RepairRequest("test", None, 5, 15, command_id))
+    if has_changed_creation:
+        tracker.add_creation_change(12, 12)
+    assert tracker.explain_abandonment(request, oldest_block, 0.0) is None
+    assert bool(tracker.explain_abandonment(request, oldest_block, PRUNED_TIMEOUT_SECONDS)) == is_abandoned
 
 
 def test_rejected_repair_stalls_and_is_retried_later(state, tracker):

@@ -2,10 +2,9 @@
 
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_assurance import SETTINGS, format_config, write_config
-from tests.harness.known_issues import check_expected, mark_known_issue
+from tests.harness.ground_truth import assert_matches_ground_truth
 
 
-@mark_known_issue("journal/requiring-the-recheck.md")
 def test_default_level_takes_effect_although_unchecked_blocks_are_pruned(testbed):
     simulator = testbed.start_simulator(
         "small", SETTINGS | {"chain.block_count": 3_000, "chain.event_count": 9_000}
@@ -16,9 +15,13 @@ def test_default_level_takes_effect_although_unchecked_blocks_are_pruned(testbed
 
     apply_config(testbed, indexer, format_config(simulator))
     status = indexer.wait_for_status(
-        lambda status: status["config_version"] != previous_version or status["stall_reason"],
-        "the activation of the config, or a stall",
+        lambda status: status["config_version"] != previous_version and not status["stall_reason"],
+        "the activation of the config",
     )
 
     assert status["watermark"] == status["head_block"]
-    check_expected(status["config_version"] != previous_version, status["stall_reason"])
+    assert (status["rechecked_block"] or 0) < 1_000
+    assert_matches_ground_truth(indexer, simulator.chain)
+    indexer.wait_for_status(
+        lambda status: "cannot be rechecked" in (status["verification_warning"] or ""), "the warning"
+    )

@@ -296,7 +296,7 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
             state.tip.number, *(state.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
         )
         if RecordKind.EVENTS in kinds and (mark := LEVEL_MARKS.get(definition.required_level)):
-            end = min(end, state.assurance.get_prefix_end(mark, parts))
+            end = min(end, state.assurance.get_servable_end(mark, parts))
         return state.exclude_incomplete_blocks(end, source.start_block) if end >= source.start_block else None
 
     return models.SourceStatus(

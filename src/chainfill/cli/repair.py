@@ -72,7 +72,7 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)
     if failures := await take_repair_failures(store, request):
         raise ChainfillError(
-            "The events were fetched again, but these keep their stored values:\n"
+            "The repair is incomplete. These keep their stored values:\n"
             + "".join(f"  {failure}\n" for failure in failures)
             + "Repeat the command with an endpoint that serves those blocks."
         )

@@ -310,6 +310,11 @@ class ChainLeader:
 
     async def _update_range_repair(self, request: RepairRequest) -> bool:
         self._start_repair(request)
+        oldest_block = self.verification.planner.get_oldest_block()
+        if failure := self.scheduler.repairs.explain_abandonment(request, oldest_block, time.monotonic()):
+            logger.warning("Chain %s does not repair %s", self.name, failure)
+            await save_repair_failures(self._store, self.committer.leadership, request, [failure])
+            return True
         return (
             self._check_timestamps(request)
             # A repair of logs copies their stored derived rows, so these are fetched again after it.

@@ -33,8 +33,10 @@ WRONG_MARK = "wrong"
 """The saved rows are known to be wrong. The watermark stays below them."""
 UNDECIDED_MARK = "undecided"
 """All receipts that were served contradict the root. Only a proof raises the level of the blocks."""
+WAIVED_MARK = "waived"
+"""No endpoint had the blocks when a config began to require their recheck. They stay readable."""
 LEVEL_MARKS = {AssuranceLevel.RECHECKED: RECHECKED_MARK, AssuranceLevel.PROVEN: PROVEN_MARK}
-_FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK, UNDECIDED_MARK)
+_FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK, UNDECIDED_MARK, WAIVED_MARK)
 """Any other mark is the name of a verification pass, and has the blocks that this pass has compared."""
 
 MAX_RANGE_COUNT = 4096
@@ -94,6 +96,18 @@ class Assurance:
         ends = (coverage.get_prefix_end(kind, source) for source in sources for kind in RecordKind)
         return min(ends, default=MAX_BLOCK)
 
+    def get_servable_end(self, mark: str, sources: Sequence[Source]) -> int:
+        """Like `get_prefix_end` for the `mark` of a required level, but waived blocks need no recheck."""
+        waived = self._marks[WAIVED_MARK].list_sets() if mark == RECHECKED_MARK else ()
+        if not waived:
+            return self.get_prefix_end(mark, sources)
+        coverage = Coverage()
+        for key, ranges in (*waived, *self._marks[mark].list_sets()):
+            for blocks in ranges:
+                coverage.get_blocks(*key).add(*blocks)
+        ends = (coverage.get_prefix_end(kind, source) for source in sources for kind in RecordKind)
+        return min(ends, default=MAX_BLOCK)
+
     def collect_blocks(self, mark: str, sources: Iterable[Source]) -> BlockSet:
         """Return the blocks that have `mark` for any of `sources`."""
         fingerprints = {source.fingerprint for source in sources}
@@ -132,7 +146,8 @@ class Assurance:
             return
         marks = [mark for level, mark in LEVEL_MARKS.items() if level <= mutation.level]
         for name in mutation.passes:
-            self._marks[name] = self._marks.pop(name, Coverage())
+            if name not in _FIXED_MARKS:
+                self._marks[name] = self._marks.pop(name, Coverage())
         for name in self.list_passes()[:-MAX_PASS_COUNT]:
             del self._marks[name]
         blocks = mutation.first_block, mutation.last_block

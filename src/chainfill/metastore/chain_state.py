@@ -332,7 +332,7 @@ class ChainState:
         saved_block = self.get_saved_block(definition)
         if (mark := LEVEL_MARKS.get(max(level, definition.required_level))) is None:
             return saved_block
-        end = self.assurance.get_prefix_end(mark, definition.parts.sources)
+        end = self.assurance.get_servable_end(mark, definition.parts.sources)
         return _exclude_blocks(saved_block, end + 1, _get_start_block(definition))
 
     def get_first_incomplete_block(self, definition: ChainDefinition | None = None) -> int:
@@ -360,6 +360,11 @@ class ChainState:
 
     def get_assured_block(self, definition: ChainDefinition, level: AssuranceLevel) -> int | None:
         """Return the part of the watermark in which every block has at least `level`."""
+        mark = LEVEL_MARKS.get(level)
+        end = MAX_BLOCK if mark is None else self.assurance.get_prefix_end(mark, definition.parts.sources)
+        return _exclude_blocks(self._get_watermark(definition, level), end + 1, _get_start_block(definition))
+
+    def _get_watermark(self, definition: ChainDefinition, level: AssuranceLevel) -> int | None:
         block_number, first_block = (
             self.get_servable_block(definition, level),
             self.get_first_incomplete_block(definition),
@@ -375,7 +380,7 @@ class ChainState:
             )
             self._watermarks[id(definition)] = (
                 definition,
-                self.get_assured_block(definition, active.required_level),
+                self._get_watermark(definition, active.required_level),
             )
         return self._watermarks[id(definition)][1]
 

@@ -6,7 +6,7 @@ A copy has a subset of their logs, so it is complete in each block in which all 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
-from chainfill.metastore.assurance import LEVEL_MARKS, RECHECKED_MARK
+from chainfill.metastore.assurance import LEVEL_MARKS, RECHECKED_MARK, WAIVED_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import ManifestEntry, RecordKind, SetAssurance
@@ -67,6 +67,8 @@ def _list_evidence(
     for level, mark in LEVEL_MARKS.items():
         for blocks in select_marked_blocks(mark, all_blocks):
             yield SetAssurance(fingerprints, *blocks, level, kinds)
+    for blocks in select_marked_blocks(WAIVED_MARK, all_blocks):
+        yield SetAssurance(fingerprints, *blocks, AssuranceLevel.FETCHED, kinds, (WAIVED_MARK,), False)
     # A block without a level may be wrong or undecided, so each pass has to compare it again.
     rechecked_ranges = select_marked_blocks(RECHECKED_MARK, all_blocks)
     for name in state.assurance.list_pass_names():

@@ -70,14 +70,17 @@ class _HashChanges:
 
 
 async def compare_records(
-    blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry
+    blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry, first_block: int = 0
 ) -> RecordDifference:
-    """Compare the sources of `fetched`. A lost blob counts as changed unless a digest proves otherwise."""
+    """Compare the sources of `fetched`. A lost blob counts as changed unless a digest proves otherwise.
+
+    The rows of `fetched` below `first_block` are copies, and show nothing about the endpoint's history.
+    """
     if stored.content_digest and stored.content_digest == fetched.content_digest:
         return RecordDifference()
     bits = {key: (stored.sources.index(key), bit) for bit, key in enumerate(fetched.sources) if key}
     try:
-        difference = await _compare_rows(blobs, stored, fetched, bits)
+        difference = await _compare_rows(blobs, stored, fetched, bits, first_block)
     except (MissingObjectError, CorruptObjectError):
         changes = (
             Change(
@@ -98,7 +101,7 @@ async def compare_records(
 
 
 async def _compare_rows(
-    blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry, bits: _SourceBits
+    blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry, bits: _SourceBits, first_block: int
 ) -> RecordDifference:
     """Return one change for each source whose rows differ."""
     changes: dict[str, Change] = {}
@@ -109,7 +112,8 @@ async def _compare_rows(
     removed: set[tuple[int, int]] = set()
     added: set[tuple[int, int]] = set()
     async for batches in align_rows([read_record_rows(blobs, record) for record in (stored, fetched)]):
-        first_fetched_block = int(batches[1].block_number.min(initial=first_fetched_block))
+        served = batches[1].slice_blocks(first_block, fetched.last_block)
+        first_fetched_block = int(served.block_number.min(initial=first_fetched_block))
         for fingerprint, source_bits in bits.items():
             old, new = map(_select_source_rows, batches, source_bits)
             removed.update(_list_own_timestamps(old, new))

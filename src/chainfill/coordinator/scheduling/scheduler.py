@@ -224,7 +224,7 @@ class Scheduler:
             for blocks in _get_sets(self._leased, task, definition)
         ):
             return False
-        if task.is_repair and not self.repairs.adopt_attempt(task.id, task.replaces[0]):
+        if task.is_repair and not self.repairs.adopt_attempt(task.id, task.replaces[0], task.repaired_blocks):
             return False
         self._add_lease(task, definition)
         return True
@@ -519,8 +519,12 @@ class Scheduler:
     def _lease_repair(self, targets: Iterable[RepairTarget]) -> Task | None:
         for record, definition, mask in targets:
             masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
-            task = self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
-            self.repairs.start_attempt(task.id, record)
+            gap, blocks = (
+                Gap(record.first_block, record.last_block, *masks),
+                self.repairs.get_pending_blocks(record),
+            )
+            task = self._lease(definition, gap, (record,), repaired_blocks=blocks)
+            self.repairs.start_attempt(task.id, record, blocks)
             return task
         return None
 
@@ -555,6 +559,7 @@ class Scheduler:
         replaces: tuple[ManifestEntry, ...] = (),
         inputs: tuple[ManifestEntry, ...] | None = None,
         portal: PortalAccess | None = None,
+        repaired_blocks: tuple[int, int] | None = None,
     ) -> Task:
         state = self._state
         gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
@@ -579,6 +584,7 @@ class Scheduler:
             replaces=replaces,
             inputs=inputs,
             portal=portal,
+            repaired_blocks=repaired_blocks,
             keeps_block_counts=gap.last_block > (state.backfill_end_block or 0),
             saved_mask=0 if replaces else self._get_saved_mask(definition, gap),
         )

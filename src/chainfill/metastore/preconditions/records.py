@@ -1,11 +1,11 @@
 """The preconditions of the operations that write one record: `Append`, `Compact` and `Repair`."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 from chainfill.metastore.coverage import get_gate_mask, select_sources
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
+from chainfill.metastore.manifest import Change, ManifestEntry, ObjectBlob, RecordKind
 from chainfill.metastore.operations import Append, Compact, FetchContext, Repair
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 from chainfill.metastore.preconditions.placement import check_majority
@@ -159,9 +159,10 @@ def check_repaired_rows(entry: PendingEntry, repair: Repair) -> Rejection | None
             return Rejection(f"the replaced record does not cover source {fingerprint}")
         expected, found = replaced.count_source_rows(fingerprint), record.count_source_rows(fingerprint)
         if found < expected and not (repair.may_remove_rows or repair.settled_blocks):
+            command = _format_repair_command(entry, record, repair.difference.changes)
             return Rejection(
                 f"the provider returns {found} events where {expected} were saved; apply a config with a "
-                f"complete endpoint, or accept its answer with `{_format_repair_command(entry, record)}`",
+                f"complete endpoint, or accept its answer with `{command}`",
                 stalls_chain=True,
             )
     is_confirmed = repair.settled_blocks or record.content_digest in repair.earlier_digests
@@ -179,6 +180,9 @@ def _count_rows_by_mask(records: Iterable[ManifestEntry]) -> Counter[int]:
     return counts
 
 
-def _format_repair_command(entry: PendingEntry, record: ManifestEntry) -> str:
+def _format_repair_command(entry: PendingEntry, record: ManifestEntry, changes: Sequence[Change] = ()) -> str:
+    """The unchanged blocks of the record may be pruned."""
     chain_name = entry.state.definitions[0].name
-    return f"chainfill repair {chain_name} --from-block {record.first_block} --to-block {record.last_block}"
+    first_block = min((change.ancestor_block + 1 for change in changes), default=record.first_block)
+    last_block = max((change.last_block for change in changes), default=record.last_block)
+    return f"chainfill repair {chain_name} --from-block {first_block} --to-block {last_block}"

@@ -10,10 +10,13 @@ from enum import Enum, auto
 
 from msgspec import UNSET
 
+from chainfill.ingest.blocks.block_readings import query_by_range
 from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks
 from chainfill.metastore.operations import RemovedLog
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 from chainfill.storage.record_comparison import count_log_contents
 from chainfill.verification.verdicts import Proven, Unavailable, VerifiedBlock
 
@@ -56,8 +59,25 @@ async def _judge_logs(client: ChainClient, index: int, logs: Sequence[RemovedLog
     return [_judge_block(log, blocks.get(log.block_number), has_roots) for log in logs]
 
 
-async def find_removal_objection(client: ChainClient, removed_logs: Sequence[RemovedLog]) -> str | None:
-    """Return why the stored logs must stay, or None if the repair may remove `removed_logs`."""
+async def _is_served(client: ChainClient, log: ReferenceLog | None) -> bool:
+    """Tell whether each endpoint that `client` has fetched from returns `log`."""
+    if log is None:
+        return False
+    for index in list(client.limits):
+        endpoint = client.select_endpoint(index, log.block_number)
+        queried = await query_by_range(endpoint, [build_reference_filter(log)], log.block_number)
+        if queried is None or not has_reference_log(queried.logs, log):
+            return False
+    return bool(client.limits)
+
+
+async def find_removal_objection(
+    client: ChainClient, removed_logs: Sequence[RemovedLog], earlier_log: ReferenceLog | None = None
+) -> str | None:
+    """Return why the stored logs must stay, or None if the repair may remove `removed_logs`.
+
+    `earlier_log` is a stored one below the fetched blocks.
+    """
     if not removed_logs:
         return None
     endpoints = client.chain.endpoints
@@ -76,7 +96,9 @@ async def find_removal_objection(client: ChainClient, removed_logs: Sequence[Rem
         )
         if _Evidence.ABSENT in evidence or is_vouched:
             continue
-        if _Evidence.UNREAD in evidence or not log.is_in_served_history:
+        if _Evidence.UNREAD in evidence or not (
+            log.is_in_served_history or await _is_served(client, earlier_log)
+        ):
             return (
                 f"eth_getLogs lacks a stored log of block {number}, and no endpoint shows that it has that "
                 "block, so the stored events are kept; add an archive endpoint, or set history_start_block"

@@ -27,7 +27,9 @@ from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, LateChild, RejectPortal, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.invalid_logs import InvalidLogScope
+from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints, select_rows
@@ -73,7 +75,9 @@ class TaskRunner:
         self._discovery_check = DiscoveryCheck(self._matcher, task.event_mask, self._report_late_child)
         self._count_check = CountCheck(self._client)
         self._fetcher: LogSource | None = None
-        self._next_block = task.first_block
+        self._next_block = task.repaired_blocks[0] if task.repaired_blocks else task.first_block
+        self._earlier_log: ReferenceLog | None = None
+        """The last stored one below `Task.repaired_blocks`."""
         self._reported_block = -1
         self._row_count = 0
         self._unproven_blocks = BlockSet()
@@ -198,7 +202,8 @@ class TaskRunner:
 
     def _create_source(self, source_mask: int) -> LogSource:
         task, is_discovery = self.task, not self.task.event_mask
-        scope = source_mask, task.pending_discovery_mask, task.first_block, task.last_block
+        blocks = task.repaired_blocks or (task.first_block, task.last_block)
+        scope = source_mask, task.pending_discovery_mask, *blocks
         if task.portal is not None:
             return PortalSource(self._client, self._matcher, *scope, task.portal, creation_only=is_discovery)
         if self._definition.required_level is AssuranceLevel.PROVEN:
@@ -232,7 +237,10 @@ class TaskRunner:
                     self._insert_settled_logs(fetched)
                 self._next_block = fetched.last_block + 1
                 self._row_count += len(fetched.logs)
-                self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
+                if self.task.repaired_blocks is None:
+                    self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
+                elif fetched.last_block == self.task.repaired_blocks[1]:
+                    self._next_block = self.task.last_block + 1
                 if fetcher.needs_split:
                     self.split()
                 self._resources.link.send_later(self.get_status())
@@ -262,8 +270,13 @@ class TaskRunner:
         gate_mask = get_gate_mask(self._definition, kind, source_mask)
         frontiers: dict[int, int] = {}
         target = self._create_target(kind, list_fingerprints(self._definition, source_mask), frontiers)
-        with RecordSink(self._resources.sinks, group, target, self.task.first_block) as sink:
+        task = self.task
+        with RecordSink(self._resources.sinks, group, target, task.first_block) as sink:
             async with contextlib.aclosing(ranges):
+                if task.repaired_blocks and task.first_block < task.repaired_blocks[0]:
+                    self._earlier_log = await self._copy_blocks(
+                        sink, source_mask, task.first_block, task.repaired_blocks[0] - 1
+                    )
                 async for fetched in ranges:
                     self._log_scope.check_children(self._matcher.child_sets)
                     frontiers[fetched.last_block] = self._view.get_frontier(self._definition, gate_mask)
@@ -279,6 +292,24 @@ class TaskRunner:
                     # The suspended generators still refer to `fetched`, and all tasks may wait here at once.
                     fetched.logs = LogBatch.empty()
                     await self._resources.sinks.wait_for_capacity(self.task.chain)
+            if task.repaired_blocks and task.repaired_blocks[1] < task.last_block < self._next_block:
+                await self._copy_blocks(sink, source_mask, task.repaired_blocks[1] + 1, task.last_block)
+
+    async def _copy_blocks(
+        self, sink: RecordSink, source_mask: int, first_block: int, last_block: int
+    ) -> ReferenceLog | None:
+        """Append the stored rows of blocks that a repair does not fetch, and return the last of them."""
+        [record], last_log = self.task.replaces, None
+        async for logs in read_record_rows(self._resources.blobs, record):
+            logs = logs.slice_blocks(first_block, last_block)
+            rows, children = select_rows(self._matcher, record.kind, source_mask, logs)
+            if rows:
+                last_log = build_reference_log(rows, len(rows) - 1)
+                await sink.append(rows, last_log.block_number, None, children)
+            await asyncio.sleep(0)
+        last_hash = record.last_block_hash if last_block == record.last_block else None
+        await sink.append(LogBatch.empty(), last_block, last_hash)
+        return last_log
 
     def _select_events(self, logs: LogBatch) -> LogBatch:
         task, fetcher = self.task, self._fetcher
@@ -376,8 +407,11 @@ class TaskRunner:
         replaces = tuple(replaced.id for replaced in task.replaces)
         difference = None
         if task.is_repair:
-            difference = await compare_records(self._resources.blobs, task.replaces[0], record)
-            if objection := await find_removal_objection(self._client, difference.removed_logs):
+            first_block, _ = task.repaired_blocks or (task.first_block, task.last_block)
+            difference = await compare_records(self._resources.blobs, task.replaces[0], record, first_block)
+            if objection := await find_removal_objection(
+                self._client, difference.removed_logs, self._earlier_log
+            ):
                 raise TaskError(objection)
         blocks = self._client.hash_links.list_unverified_blocks(record.last_block)
         is_proven = self._fetcher is not None and not self._unproven_blocks.overlaps(

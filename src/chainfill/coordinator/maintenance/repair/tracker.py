@@ -3,12 +3,14 @@
 Rules:
 
 - A request is tracked as blocks per source, not as record ids, so merges and rollbacks need no bookkeeping.
+- An attempt replaces a whole record, but a worker fetches only its pending blocks: the others may be pruned.
 - Only an attempt that started after a request counts for it. An earlier one may hold the wrong rows.
 - Likewise, a task may hold wrong rows for blocks that have no record yet, so a request waits for those.
 - Changed rows are committed only once two attempts have fetched the same.
 - A record whose attempt has failed is retried with exponential backoff.
 - A creation shows in several records, which are replaced one by one. So once a request finds a changed one,
   it includes them all, and from that block on the watermark stays below the blocks that it has yet to fetch.
+- An operator's request is abandoned if it needs blocks that every endpoint has pruned.
 - A new leader continues a request from its `RepairProgress`.
 """
 
@@ -20,6 +22,7 @@ from typing import NamedTuple
 
 from chainfill.coordinator.maintenance.repair.creation_changes import list_creation_keys
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import clear_checked_blocks
+from chainfill.metastore.assurance import BlockRange
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask, get_start_block
 from chainfill.metastore.manifest import (
@@ -42,6 +45,8 @@ MIN_RETRY_SECONDS = 1.0
 MAX_RETRY_SECONDS = 20.0
 """The watermark waits for a repair, so a stall outlasts its cause by up to this long."""
 STALL_FAILURE_COUNT = 3
+PRUNED_TIMEOUT_SECONDS = 60.0
+"""An operator's request waits this long for pruned blocks, whose endpoints are tested again meanwhile."""
 
 
 class RepairTarget(NamedTuple):
@@ -54,6 +59,8 @@ class RepairTarget(NamedTuple):
 class RepairAttempt(NamedTuple):
     record: ManifestEntry
     requests: tuple[RepairRequest, ...]
+    blocks: BlockRange | None = None
+    """Those that it fetches. None stands for all of `record`."""
 
     @property
     def may_remove_rows(self) -> bool:
@@ -74,7 +81,7 @@ class RepairTracker:
         """The caller's monotonic time."""
         self.on_request: Callable[[], None] = lambda: None
         self.on_command: Callable[[int, int], None] = lambda first_block, last_block: None
-        """Gets the blocks of an operator's request that starts, which include those of its records."""
+        """Gets the blocks of an operator's request that starts."""
         self.attempts: dict[str, RepairAttempt] = {}
         self.committing_ids: set[str] = set()
         """The attempts that have sent their rows. Adopted, one would resend them as its own second fetch."""
@@ -88,6 +95,8 @@ class RepairTracker:
         self._added_blocks: defaultdict[RepairRequest, set[tuple[str, int]]] = defaultdict(set)
         self._creation_changes: dict[RepairRequest, BlockSet] = {}
         self._inherited_attempt_ids: dict[RepairRequest, frozenset[str]] = {}
+        self._pruned_times: dict[RepairRequest, float] = {}
+        """Since when each request has needed a pruned block."""
 
     @property
     def has_requests(self) -> bool:
@@ -110,7 +119,8 @@ class RepairTracker:
                 if request.fingerprint in record.sources
             ]
         else:
-            records = _find_range_records(state, request.first_block, request.last_block)
+            blocks = request.first_block, request.last_block
+            records = [record for kind in RecordKind for record in state.get_records(kind, *blocks)]
             # The follower may hold the logs of blocks above the tip.
             head_block = state.head_report.head_block if state.head_report else -1
             last_block = min(request.last_block, max(state.tip.number, head_block) if state.tip else -1)
@@ -118,7 +128,11 @@ class RepairTracker:
                 for kind, fingerprint in product(RecordKind, find_used_fingerprints(state)):
                     pending.get_blocks(kind, fingerprint).add(request.first_block, last_block)
         for record in records:
-            pending.add(record)
+            blocks = record.first_block, record.last_block
+            if request.object_key is None:
+                blocks = max(blocks[0], request.first_block), min(blocks[1], request.last_block)
+            for fingerprint in filter(None, record.sources):
+                pending.get_blocks(record.kind, fingerprint).add(*blocks)
             if request.command_id:
                 self._failures.pop(record.id, None)
         self._pending[request], self._repaired[request] = pending, defaultdict(BlockSet)
@@ -130,10 +144,7 @@ class RepairTracker:
         for key, attempt in self.attempts.items():
             self.attempts[key] = attempt._replace(requests=tuple(set(attempt.requests) - {request}))
         if request.command_id:
-            self.on_command(
-                min([request.first_block, *(record.first_block for record in records)]),
-                max([request.last_block, *(record.last_block for record in records)]),
-            )
+            self.on_command(request.first_block, request.last_block)
         return records
 
     def export_progress(self, request: RepairRequest) -> RepairProgress:
@@ -167,14 +178,14 @@ class RepairTracker:
             self._failures.setdefault(record_id, _Failure()).digests |= digests
         self._inherited_attempt_ids[request] = progress.attempt_ids
 
-    def adopt_attempt(self, attempt_id: str, record: ManifestEntry) -> bool:
+    def adopt_attempt(self, attempt_id: str, record: ManifestEntry, blocks: BlockRange | None = None) -> bool:
         """Continue an attempt of an earlier leader, for the requests that are known to precede it."""
         requests = tuple(request for request, ids in self._inherited_attempt_ids.items() if attempt_id in ids)
         if not requests or self._state.records.get(record.id) != record:
             return False
         for request in requests:
             self._inherited_attempt_ids[request] -= {attempt_id}
-        self.attempts[attempt_id] = RepairAttempt(record, requests)
+        self.attempts[attempt_id] = RepairAttempt(record, requests, blocks)
         return True
 
     def cancel_request(self, request: RepairRequest) -> None:
@@ -183,6 +194,17 @@ class RepairTracker:
         self._added_blocks.pop(request, None)
         self._creation_changes.pop(request, None)
         self._inherited_attempt_ids.pop(request, None)
+        self._pruned_times.pop(request, None)
+
+    def explain_abandonment(self, request: RepairRequest, oldest_block: int, now: float) -> str | None:
+        """Return why `request` has to be cancelled. Once it has changed a creation, it must be completed."""
+        first_block = self.get_first_pending_block(request)
+        if not request.command_id or request in self._creation_changes or first_block >= oldest_block:
+            self._pruned_times.pop(request, None)
+            return None
+        if now < self._pruned_times.setdefault(request, now) + PRUNED_TIMEOUT_SECONDS:
+            return None
+        return f"the events from block {first_block} on: no endpoint has the blocks below {oldest_block}"
 
     def is_complete(self, request: RepairRequest) -> bool:
         return not any(self._iterate_ranges(self._pending[request], RecordKind))
@@ -302,9 +324,20 @@ class RepairTracker:
             if self._state.coverage.get_frontier(definition, gate_mask) >= record.last_block:
                 yield target
 
-    def start_attempt(self, attempt_id: str, record: ManifestEntry) -> None:
+    def get_pending_blocks(self, record: ManifestEntry) -> BlockRange:
+        """Return the first and the last block of the pending `record` that a request has yet to fetch."""
+        ranges = [
+            blocks
+            for pending, fingerprint in product(self._pending.values(), filter(None, record.sources))
+            for blocks in pending.get_blocks(record.kind, fingerprint).list_overlaps(
+                record.first_block, record.last_block
+            )
+        ]
+        return min(first for first, _ in ranges), max(last for _, last in ranges)
+
+    def start_attempt(self, attempt_id: str, record: ManifestEntry, blocks: BlockRange | None = None) -> None:
         requests = tuple(request for request, pending in self._pending.items() if pending.overlaps(record))
-        self.attempts[attempt_id] = RepairAttempt(record, requests)
+        self.attempts[attempt_id] = RepairAttempt(record, requests, blocks)
 
     def add_evidence(self, attempt: RepairAttempt, repair: Repair) -> Repair:
         """Return `repair` with what its preconditions need to know, and remember its rows' digest."""
@@ -318,11 +351,11 @@ class RepairTracker:
 
     def record_success(self, attempt: RepairAttempt, replacement: ManifestEntry) -> None:
         self._failures.pop(attempt.record.id, None)
+        blocks = attempt.blocks or (replacement.first_block, replacement.last_block)
         for request in self._pending.keys() & attempt.requests:
-            self._pending[request].remove(replacement)
-            for fingerprint in filter(None, replacement.sources):
-                blocks = self._repaired[request][replacement.kind, fingerprint]
-                blocks.add(replacement.first_block, replacement.last_block)
+            for key in product([replacement.kind], filter(None, replacement.sources)):
+                self._pending[request].get_blocks(*key).remove(*blocks)
+                self._repaired[request][key].add(*blocks)
 
     def record_failure(self, attempt_id: str, reason: str, stalls_chain: bool = False) -> None:
         """End the attempt, if it is a running one. Repeated failures stall the chain too."""
@@ -335,9 +368,8 @@ class RepairTracker:
         )
         failure.count += 1
         if stalls_chain or failure.count >= STALL_FAILURE_COUNT:
-            failure.stall_reason = (
-                f"cannot repair blocks {record.first_block} to {record.last_block}: {reason}"
-            )
+            first_block, last_block = attempt.blocks or (record.first_block, record.last_block)
+            failure.stall_reason = f"cannot repair blocks {first_block} to {last_block}: {reason}"
 
     def cancel_backoffs(self) -> None:
         for failure in self._failures.values():
@@ -452,11 +484,3 @@ class RepairTracker:
 
 def _has_object(record: ManifestEntry, key: str) -> bool:
     return any(isinstance(blob, ObjectBlob) and blob.key == key for blob in record.blobs)
-
-
-def _find_range_records(state: ChainState, first_block: int, last_block: int) -> list[ManifestEntry]:
-    """Discovery is repaired wherever events are, or a creation event could appear without its child."""
-    records = state.get_records(RecordKind.EVENTS, first_block, last_block)
-    first_block = min([first_block, *(record.first_block for record in records)])
-    last_block = max([last_block, *(record.last_block for record in records)])
-    return records + state.get_records(RecordKind.CHILDREN, first_block, last_block)

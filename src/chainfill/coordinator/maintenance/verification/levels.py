@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice, product
 
-from chainfill.metastore.assurance import RECHECKED_MARK, UNDECIDED_MARK, BlockRange
+from chainfill.metastore.assurance import RECHECKED_MARK, UNDECIDED_MARK, WAIVED_MARK, BlockRange
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, select_sources
 from chainfill.metastore.manifest import RecordKind, SetAssurance
@@ -80,3 +80,25 @@ def list_promotions(
         SetAssurance(tuple(sorted(names)), *blocks, AssuranceLevel.RECHECKED, (kind,))
         for (blocks, kind), names in islice(sorted(promoted.items()), MAX_RANGE_COUNT)
     ]
+
+
+def is_recheck_new(state: ChainState, definition: ChainDefinition) -> bool:
+    """Tell whether `definition` requires the recheck, and the active one serves blocks without it."""
+    active = state.definition
+    return (
+        active is not None and active.required_level < definition.required_level is AssuranceLevel.RECHECKED
+    )
+
+
+def list_waivers(state: ChainState, history_start: int) -> list[SetAssurance]:
+    """A config that begins to require the recheck does not wait for served blocks that no endpoint has."""
+    active, pending = state.definition, state.pending_definition
+    if active is None or pending is None or not is_recheck_new(state, pending):
+        return []
+    ends = state.get_watermark(active), state.get_saved_block(pending), history_start - 1
+    last_block = min(-1 if end is None else end for end in ends)
+    if last_block <= state.assurance.get_servable_end(RECHECKED_MARK, pending.sources):
+        return []
+    fingerprints = tuple(source.fingerprint for source in pending.sources)
+    level, kinds = AssuranceLevel.FETCHED, tuple(RecordKind)
+    return [SetAssurance(fingerprints, 0, last_block, level, kinds, (WAIVED_MARK,), False)]

@@ -24,7 +24,12 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from chainfill.coordinator.maintenance.verification.check_rate import CheckRate
-from chainfill.coordinator.maintenance.verification.levels import list_evidence, list_promotions
+from chainfill.coordinator.maintenance.verification.levels import (
+    is_recheck_new,
+    list_evidence,
+    list_promotions,
+    list_waivers,
+)
 from chainfill.coordinator.maintenance.verification.passes import (
     UNDECIDED_BLOCKS_PER_TASK,
     Pass,
@@ -49,6 +54,7 @@ from chainfill.metastore.assurance import (
     PROVEN_MARK,
     RECHECKED_MARK,
     UNDECIDED_MARK,
+    WAIVED_MARK,
     WRONG_MARK,
     BlockRange,
 )
@@ -59,7 +65,7 @@ from chainfill.metastore.operations import Assure, Operation
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Endpoint
 from chainfill.protocol import VerificationMethod, VerificationReport, VerificationTask
-from chainfill.rpc.endpoints.permits import EndpointStatus
+from chainfill.rpc.endpoints.permits import EndpointLimits, EndpointStatus
 
 START_DELAY_SECONDS = 45.0
 """Without other work, before the first second read of a source. See journal/verification-tasks.md."""
@@ -134,6 +140,12 @@ class _Scan:
     expiry_time: float
 
 
+def _get_unpruned_start(limits: EndpointLimits) -> int:
+    """An endpoint that is excluded for an omitted log still has its blocks."""
+    starts = (item.history_start for item in limits.admission.findings if item.log is None)
+    return min(limits.history_start, max(starts, default=0))
+
+
 class VerificationPlanner:
     def __init__(
         self,
@@ -205,9 +217,18 @@ class VerificationPlanner:
             return 0
         limits = endpoints[own_pass.endpoint_index].limits
         if self._is_overruled(own_pass):
-            starts = (item.history_start for item in limits.admission.findings if item.log is None)
-            return min(limits.history_start, max(starts, default=0))
-        return MAX_BLOCK if self._is_replaced(own_pass) else limits.history_start
+            return _get_unpruned_start(limits)
+        if self._is_replaced(own_pass):
+            return MAX_BLOCK
+        return max(limits.history_start, self._get_searched_start(own_pass))
+
+    def get_oldest_block(self) -> int:
+        """Return the first block that some endpoint is not known to have pruned."""
+        starts = (
+            max(_get_unpruned_start(status.limits), self._get_searched_start(item))
+            for status, item in zip(self._load.endpoints, self.rechecks, strict=False)
+        )
+        return min(starts, default=0)
 
     def find_uncompared_block(self, own_pass: Pass, definition: ChainDefinition) -> int:
         pruned_blocks = self._get_pruned_blocks(own_pass)
@@ -353,6 +374,7 @@ class VerificationPlanner:
         undecided = [blocks for item in (*self.rechecks, *self.late_rechecks) for blocks in item.undecided]
         confirming = [item.name for item in self.rechecks if not self._is_overruled(item)]
         promotions = list_promotions(self._state, confirming, awaited, undecided)
+        promotions += list_waivers(self._state, self.get_oldest_block())
         return [Assure(item, self._state.sequence) for item in promotions]
 
     @property
@@ -363,7 +385,7 @@ class VerificationPlanner:
     def _waits_for_fetch(self) -> bool:
         """Whether all of the saved prefix is rechecked, and the blocks after it are still to be fetched."""
         return self._state.pending_definition is None and all(
-            self._state.assurance.get_prefix_end(RECHECKED_MARK, item.sources)
+            self._state.assurance.get_servable_end(RECHECKED_MARK, item.sources)
             >= self.get_last_block(item)
             < self._get_end_block(item)
             for item in self._state.definitions
@@ -445,13 +467,11 @@ class VerificationPlanner:
 
     def _awaits_all_blocks(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         """A config that raises the level to "rechecked" waits for an endpoint that has been added since."""
-        active = self._state.definition
         return (
             own_pass in self.rechecks
             and len(self.rechecks) > 1
             and not own_pass.is_silent
-            and active is not None
-            and active.required_level < definition.required_level is AssuranceLevel.RECHECKED
+            and is_recheck_new(self._state, definition)
         )
 
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition) -> bool:
@@ -462,9 +482,13 @@ class VerificationPlanner:
         return self._awaits_all_blocks(own_pass, definition) or (
             level is _LEVELS[own_pass.method]
             and own_pass not in self.late_rechecks
-            and self._state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources)
+            and self._state.assurance.get_servable_end(LEVEL_MARKS[level], definition.sources)
             < get_last_block(definition)
         )
+
+    def _get_searched_start(self, own_pass: Pass) -> int:
+        """Nothing repeats the search after the activation that it was made for."""
+        return own_pass.history_start if self._state.pending_definition else 0
 
     def _get_pruned_blocks(self, own_pass: Pass) -> BlockRange:
         return 0, self.get_history_start(own_pass) - 1
@@ -480,7 +504,7 @@ class VerificationPlanner:
             item.name == mark for item in self.rechecks
         )
         marks = [mark] if reads_proven_blocks else [mark, PROVEN_MARK]
-        marks = [mark, RECHECKED_MARK] if skips_rechecked_blocks else marks
+        marks = [mark, RECHECKED_MARK, WAIVED_MARK] if skips_rechecked_blocks else marks
         coverages = [self._state.assurance.get_coverage(name) for name in marks]
         skipped_blocks = skipped if isinstance(skipped, BlockSet) else BlockSet(skipped)
         # Compared and leased blocks alternate once for each task, and mostly alike for all sources.
@@ -594,6 +618,9 @@ class VerificationPlanner:
             if (gap := self._plan_recheck(own_pass, definition, scan)) is None:
                 return None
             options: dict[str, Any] = {"excess_rates": dict(own_pass.excess_rates)}
+            options["searches_history"] = (
+                own_pass in self.rechecks and own_pass.is_failing and is_recheck_new(self._state, definition)
+            )
         else:
             first_block, end_block, options = self._plan_block_check(
                 own_pass, scan.timelines, first_block, is_urgent

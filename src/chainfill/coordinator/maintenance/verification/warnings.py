@@ -49,8 +49,20 @@ def build_warning(
                 "Add an endpoint with its receipts to rpc_urls, or remove the faulty one"
             )
     level = AssuranceLevel.RECHECKED
-    return _explain_missing_level(state, planner, endpoints, definition, level) or _explain_unread_blocks(
-        state, planner, endpoints, definition
+    return (
+        _explain_missing_level(state, planner, endpoints, definition, level)
+        or _explain_waived_blocks(state, definition)
+        or _explain_unread_blocks(state, planner, endpoints, definition)
+    )
+
+
+def _explain_waived_blocks(state: ChainState, definition: ChainDefinition) -> str | None:
+    rechecked_block = state.assurance.get_prefix_end(RECHECKED_MARK, definition.sources)
+    if rechecked_block == state.assurance.get_servable_end(RECHECKED_MARK, definition.sources):
+        return None
+    return (
+        f"block {rechecked_block + 1} cannot be rechecked, since no endpoint has it any more. It is served "
+        "after one read, as under the previous config. Add an archive endpoint to rpc_urls"
     )
 
 
@@ -97,7 +109,7 @@ def _explain_missing_level(
     definition: ChainDefinition,
     level: AssuranceLevel,
 ) -> str | None:
-    number = state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) + 1
+    number = state.assurance.get_servable_end(LEVEL_MARKS[level], definition.sources) + 1
     if number > planner.get_last_block(definition):
         return None
     if state.assurance.collect_blocks(UNDECIDED_MARK, definition.sources).overlaps(number, number):
