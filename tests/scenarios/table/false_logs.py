@@ -19,6 +19,7 @@ from tests.scenarios.faults import (
 )
 from tests.scenarios.scenario import (
     BOTH_VARIANTS,
+    DETECTED,
     EXACT,
     RECHECKED,
     STALLED,
@@ -243,11 +244,11 @@ ROWS = [
             faults[index],
             CHAIN,
             other_endpoints=[Endpoint(*faults[1 - index])],
-            expected_without_root=STALLED,
+            expected_without_root=DETECTED,
         )
         for name, expected, fault in (
-            ("event_that_the_bloom_admits", EXACT, add_log(ADMITTED_EVENT, Route.DATA)),
-            ("event_of_no_transaction", STALLED, add_log(FALSE_EVENT)),
+            ("event_that_the_bloom_admits", RECHECKED, add_log(ADMITTED_EVENT, Route.DATA)),
+            ("event_of_no_transaction", DETECTED, add_log(FALSE_EVENT)),
         )
         for faults in [([fault], [])]
         for index in range(2)
