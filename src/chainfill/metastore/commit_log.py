@@ -148,6 +148,9 @@ class CommitLog:
     async def read_last_sequence(self) -> int:
         return int(await self._store.get(self._head_key) or 0)
 
+    async def check_store_id(self) -> None:
+        await self._store.check_store_id()
+
     async def wait_for_entries(self, after_sequence: int, timeout: float) -> bool:
         """Return True when an entry after `after_sequence` is likely to exist, or False after `timeout`."""
         return await self._store.wait_for_value(

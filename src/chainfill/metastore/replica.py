@@ -13,7 +13,7 @@ from collections import deque
 import msgspec
 
 from chainfill.metastore.accepted_reorgs import read_accepted_hash
-from chainfill.metastore.batched_reads import get_batched_reads
+from chainfill.metastore.batched_reads import PacedReads, get_batched_reads
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog, LogTail
 from chainfill.metastore.manifest import LinkEntry, Mutation, ReportHead
@@ -29,6 +29,8 @@ MAX_REPORT_AGE_SECONDS = 4.0
 READ_INTERVAL_SECONDS = 0.5
 BACKGROUND_INTERVAL_SECONDS = 1.0
 RETRY_SECONDS = 0.2
+MAX_SHARED_ENTRY_COUNT = 16
+"""A longer backlog that is known before its read does not share a batch."""
 
 _entry_decoder = msgspec.msgpack.Decoder(list[Mutation])
 
@@ -54,8 +56,11 @@ class ChainReplica:
         self._seen_versions: set[str] = set()
         self._batched_reads = get_batched_reads(store)
         self._batched_log = CommitLog(self._batched_reads, chain_key)
+        self._paced_log = CommitLog(PacedReads(store), chain_key)
         self._can_share_reads = False
         """Not at the start or after a failure, so that a long or damaged log delays no other chain's."""
+        self._load_lock = asyncio.Lock()
+        """Concurrent callers would each read the whole log."""
 
     async def run(self, watches_log: bool = True) -> None:
         """Follow the log until cancelled. Without `watches_log`, the state lags by up to a read interval."""
@@ -74,7 +79,7 @@ class ChainReplica:
                 except MetadataUnavailableError as error:
                     if is_available:
                         logger.warning("Cannot read the commit log of chain %s: %s", self.chain_key, error)
-                    is_available = False
+                    is_available = expects_entries = False
                     await asyncio.sleep(RETRY_SECONDS)
 
     async def synchronize(self, is_batched: bool = False, expects_entries: bool = True) -> None:
@@ -83,20 +88,34 @@ class ChainReplica:
         With `is_batched`, the read may wait briefly to share a call with those of other chains.
         Unless it `expects_entries`, it reads the last sequence number first, which is then all that it needs.
         """
-        is_batched &= self._can_share_reads
-        store, log = (self._batched_reads, self._batched_log) if is_batched else (self.store, self.log)
+        if not expects_entries and await self._read_log(self._batched_log, is_sequence_only=True):
+            return
+        if not self._can_share_reads:
+            async with self._load_lock:
+                if not self._can_share_reads:
+                    await self._read_log(self._paced_log if is_batched else self.log)
+                    return
+        await self._read_log(self._batched_log if is_batched else self.log)
+
+    async def _read_log(self, log: CommitLog, is_sequence_only: bool = False) -> bool:
+        """Return False if `is_sequence_only`, and the last sequence number is not that of the state."""
         start_time, start_sequence = read_boot_clock(), self.state.sequence
-        self._can_share_reads = False
         try:
-            if not expects_entries and await log.read_last_sequence() == start_sequence:
+            if is_sequence_only:
+                if entry_count := await log.read_last_sequence() - start_sequence:
+                    self._can_share_reads &= entry_count <= MAX_SHARED_ENTRY_COUNT
+                    return False
                 tail, is_shortened = LogTail(None, 0, []), False
             else:
                 tail = await log.read(start_sequence)
                 is_empty = tail.checkpoint is None and not tail.entries
                 is_shortened = is_empty and await log.read_last_sequence() < start_sequence
-            await store.check_store_id()
+            await log.check_store_id()
         except StoreReplacedError:
             self._discard_state()
+            raise
+        except MetadataUnavailableError:
+            self._can_share_reads &= is_sequence_only
             raise
         if self.state.sequence < start_sequence:
             raise MetadataUnavailableError(f"The state of chain {self.chain_key} is being loaded again")
@@ -115,6 +134,7 @@ class ChainReplica:
             self._seen_versions.update(definition.version for definition in self.state.query_definitions[-1:])
             self._change.set()
             self._change = asyncio.Event()
+        return True
 
     def _apply_tail(self, tail: LogTail) -> bool:
         """Return False if `tail` does not continue the entries that were applied."""
@@ -143,7 +163,7 @@ class ChainReplica:
             raise
 
     def _discard_state(self) -> None:
-        self.state = ChainState()
+        self.state, self._can_share_reads = ChainState(), False
         self._reads.clear()
         self._missing_times.clear()
 

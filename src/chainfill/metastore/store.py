@@ -7,6 +7,7 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Self
 
+from chainfill.metastore.read_pacer import ReadPacer
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
@@ -79,6 +80,7 @@ class MetadataStore(ABC):
 
     def __init__(self) -> None:
         self._watches: dict[str, _Watch] = {}
+        self.pacer = ReadPacer()
         self.store_id: bytes | None = None
         """The result of the first `check_store_id`."""
 

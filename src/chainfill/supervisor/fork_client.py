@@ -13,6 +13,7 @@ from multiprocessing.connection import Connection
 from typing import TYPE_CHECKING, Any
 
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.settings import ProcessSettings
 from chainfill.supervisor.fork_launcher import launch_fork_server
 from chainfill.supervisor.fork_protocol import (
@@ -121,7 +122,7 @@ class ForkClient:
         if process.stderr is not None:
             reader = asyncio.StreamReader(limit=1 << 24)
             await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), process.stderr)
-            self._relay = asyncio.create_task(_relay_lines(reader))
+            self._relay = spawn_task(_relay_lines(reader), FaultBoundary("The log of the fork server"))
         self._connection = connection = Connection(socket.detach())
         self._initialization = loop.create_future()
         loop.add_reader(connection.fileno(), self._receive_message, connection)

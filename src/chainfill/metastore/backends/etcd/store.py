@@ -51,6 +51,7 @@ from chainfill.metastore.store import (
     get_key_range,
     get_prefix_range,
 )
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.settings import EtcdLocation
 
 PROBE_KEY = "probe"
@@ -314,7 +315,9 @@ class EtcdStore(CheckedStore):
         """All reads share one check for each member."""
         for url in urls:
             if url not in self._stall_checks or self._stall_checks[url].done():
-                self._stall_checks[url] = asyncio.create_task(self._check_stall(url))
+                self._stall_checks[url] = spawn_task(
+                    self._check_stall(url), FaultBoundary(f"The check of {url}")
+                )
 
     async def _check_stall(self, url: str) -> None:
         """Detect a member that answers promptly from a new term in which no linearizable read succeeds."""
@@ -375,7 +378,8 @@ class EtcdStore(CheckedStore):
         await asyncio.sleep(self._get_hedge_delay() / 2)
 
     async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
-        reply = await self._read_key(key)
+        async with self.pacer.reserve_read():  # A failover restarts all watches of all processes.
+            reply = await self._read_key(key)
         # The stream of a paused member stays open and silent, so it ends when the reads move on.
         failover = asyncio.create_task(self._preference_changed.wait())
         values = self._client.watch_key(self._preferred_url, self._encode_key(key), reply.header.revision + 1)

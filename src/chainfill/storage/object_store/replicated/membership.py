@@ -7,6 +7,7 @@ import time
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import ObjectStoreError
 
@@ -19,6 +20,7 @@ class Membership:
         self._first_addresses = location.addresses
         self.nodes: tuple[StorageNode, ...] = ()
         self._read_time = 0.0
+        self._boundary = FaultBoundary("The read of the storage nodes")
         self._background_read: asyncio.Task[None] | None = None
 
     async def close(self) -> None:
@@ -39,7 +41,7 @@ class Membership:
             time.monotonic() - self._read_time > MAX_MEMBERSHIP_AGE_SECONDS or self.list_unregistered_nodes()
         )
         if is_stale and (self._background_read is None or self._background_read.done()):
-            self._background_read = asyncio.create_task(self._read_in_background())
+            self._background_read = spawn_task(self._read_in_background(), self._boundary)
         if is_stale and max_wait_seconds and self._background_read is not None:
             await asyncio.wait([self._background_read], timeout=max_wait_seconds)
         return self.nodes
