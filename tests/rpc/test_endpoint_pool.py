@@ -95,6 +95,30 @@ def test_head_gets_the_rate_that_the_backfill_leaves_unused(backfill_count, expe
     assert (head_count, driver.now) == pytest.approx((expected_head_count, 20), rel=0.02)
 
 
+@pytest.mark.parametrize("priority", [HEAD_PRIORITY, 0], ids=["head", "lowest block"])
+@pytest.mark.parametrize("rate", [10, 40, 200])
+def test_batch_does_not_starve_behind_later_single_calls_under_a_configured_rate(rate, priority):
+    driver = Driver(build_chain(max_requests_per_second=rate))
+    for _ in range(30 * rate):
+        driver.enqueue(1_000)
+    grant_times = []
+    for _ in range(5):
+        grant_times += [driver.now for _ in range(2 * rate) for _ in driver.collect_permits()]
+        start_time, ticket = driver.now, driver.enqueue(priority, call_count=rate // 4, endpoint_index=0)
+        while ticket not in [permit.permit_id for permit in driver.collect_permits()]:
+            assert driver.now - start_time < 0.5
+    assert len(grant_times) > 0.7 * rate * grant_times[-1]
+
+
+def test_batch_that_waits_for_one_endpoint_delays_no_call_of_another():
+    driver = Driver(build_chain(endpoint_count=2, max_requests_per_second=40))
+    for _ in range(400):
+        driver.enqueue(1_000)
+    driver.collect_permits(160)
+    driver.enqueue(HEAD_PRIORITY, call_count=10, endpoint_index=0)
+    assert [permit.endpoint_index for permit in driver.collect_permits(5)] == [1] * 5
+
+
 def test_head_goes_first_then_the_lowest_block():
     driver = Driver(build_chain(max_requests_per_second=5))
     tickets = [driver.enqueue(block) for block in (30, 10, 20)]

@@ -11,7 +11,8 @@ import itertools
 import math
 import secrets
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -80,6 +81,20 @@ def _get_rank(chain: ChainEndpoints, request: PermitRequest) -> float:
         return min(request.priority, request.priority / MAX_BLOCK)
     # Discovery stays twice as far into the history, so that its frontier cuts no data task short.
     return (chain.start_block + request.priority) // 2 if request.is_discovery else request.priority
+
+
+def _rank_queues(chains: Iterable[ChainEndpoints]) -> list[tuple[ChainEndpoints, QueueKey]]:
+    """Return the queues that have a request, the most urgent first."""
+    ranks = []
+    for chain in chains:
+        for key, queue in chain.queues.items():
+            while queue and queue[0][1] not in chain.requests:
+                heapq.heappop(queue)
+            if queue:
+                ranks.append(
+                    ((not key.is_head, key.is_background, chain.grant_time, queue[0][0]), chain, key)
+                )
+    return [(chain, key) for _, chain, key in sorted(ranks, key=itemgetter(0))]
 
 
 def _describe_missing_history(state: EndpointState) -> str:
@@ -164,22 +179,18 @@ class EndpointPool:
         permits += (permit for chain in chains for permit in self._refuse_paused_requests(chain, now))
         while True:
             next_time = self._requeue_time if chains else math.inf
-            best: tuple[tuple[bool, bool, float, float], ChainEndpoints, QueueKey, int] | None = None
-            for chain in chains:
-                for key, queue in chain.queues.items():
-                    while queue and queue[0][1] not in chain.requests:
-                        heapq.heappop(queue)
-                    if not queue:
-                        continue
-                    ready_time, endpoint_index = self._choose_endpoint(chain, key, now)
-                    rank = (not key.is_head, key.is_background, chain.grant_time, queue[0][0])
-                    if ready_time > now:
-                        next_time = min(next_time, ready_time)
-                    elif best is None or rank < best[0]:
-                        best = (rank, chain, key, endpoint_index)
-            if best is None:
+            # A batch needs several free slots of a window at once, which later requests must leave to it.
+            reserved_limiters: set[RateLimiter] = set()
+            for chain, key in _rank_queues(chains):
+                ready_time, endpoint_index = self._choose_endpoint(chain, key, reserved_limiters, now)
+                if ready_time <= now:
+                    permits.append(self._grant(chain, key, endpoint_index, now))
+                    break
+                next_time, state = min(next_time, ready_time), chain.endpoints[endpoint_index]
+                if ready_time < math.inf and state.get_ready_time(key.is_head, key.is_pinned) <= now:
+                    reserved_limiters.add(state.limiter)
+            else:
                 return permits, next_time
-            permits.append(self._grant(*best[1:], now))
 
     def record_report(self, report: CallReport, now: float) -> None:
         chain = self._chains.get(report.chain)
@@ -484,14 +495,17 @@ class EndpointPool:
             None if state.is_healthy else state.last_error
         )
 
-    def _choose_endpoint(self, chain: ChainEndpoints, key: QueueKey, now: float) -> tuple[float, int]:
+    def _choose_endpoint(
+        self, chain: ChainEndpoints, key: QueueKey, reserved_limiters: set[RateLimiter], now: float
+    ) -> tuple[float, int]:
         """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
         best, (request, _) = (math.inf, 0, 0), chain.requests[chain.queues[key][0][1]]
         for index, state in enumerate(chain.endpoints):
             is_probed = (
                 state.is_admitted(request.priority) if key.is_log_query else state.probe_time > -math.inf
             )
-            if key.endpoint_mask >> index & 1 and (key.is_pinned or is_probed):
+            is_usable = (key.is_pinned or is_probed) and state.limiter not in reserved_limiters
+            if key.endpoint_mask >> index & 1 and is_usable:
                 window_time = state.limiter.window.get_ready_time(state.limit_call_count(request))
                 ready_time = max(now, window_time, state.get_ready_time(key.is_head, key.is_pinned))
                 best = min(best, (ready_time, state.in_flight_count, index))
