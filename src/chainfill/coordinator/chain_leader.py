@@ -214,6 +214,10 @@ class ChainLeader:
         self._numbering = NumberingChecker(replica, blobs, self._client)
         self._merge_planner = MergePlanner(self.state, self._is_busy, time.monotonic())
         self._backfill_time = self._merge_time = time.monotonic()
+        self.merge_error: str | None = None
+        """Of the last merge, if it has failed."""
+        self.save_error: str | None = None
+        """Of a worker that cannot save segments, and keeps trying."""
         self._failure_time = self._stall_log_time = float("-inf")
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
         self.progress.get_assurance_warning = self._head.get_assurance_warning
@@ -442,6 +446,7 @@ class ChainLeader:
         if request.is_from_portal:
             submit = partial(self.portal.submit_record, submit, callback)
         if request.replaces and request.difference is None:
+            self.merge_error = None
             submit(request)  # A merge has fetched nothing.
         else:
             self._head.record_verifier.submit_record(request, submit, callback)
@@ -460,6 +465,8 @@ class ChainLeader:
             return
         if not self.scheduler.leases[task_id].task.is_repair:  # A repair has its own backoff.
             self._merge_time = self._failure_time = time.monotonic()
+        if lease.task.is_merge:
+            self.merge_error = error
         self._head.request_poll()
         self.scheduler.repairs.record_failure(task_id, error)
         if not self.scheduler.leases[task_id].task.replaces:

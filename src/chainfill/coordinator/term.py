@@ -131,6 +131,7 @@ class Term:
                 leader.collector,
                 self._store,
                 resources.query_timeout,
+                get_merge_error=lambda: leader.save_error or leader.merge_error,
             )
             self.leader = leader
             stack.callback(setattr, self, "leader", None)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -47,6 +48,7 @@ class Pruner:
         store: MetadataStore,
         query_timeout: float,
         is_chain_removed: bool = False,
+        get_merge_error: Callable[[], str | None] = lambda: None,
     ) -> None:
         self._chain_key = chain_key
         self._state = state
@@ -57,9 +59,12 @@ class Pruner:
         # An API server may start a query from a replica that is a few seconds old.
         self._grace_seconds = max(MIN_GRACE_SECONDS, query_timeout) + MAX_REPORT_AGE_SECONDS
         self._is_chain_removed = is_chain_removed
+        self._get_merge_error = get_merge_error
         self._started_ids: set[str] = set()
         self._void_record_count = 0
         self._rewrite_time = 0.0
+        self._has_collected = False
+        """Since the last rewrite or request, either of which leaves objects without a reference."""
 
     async def run(self) -> None:
         while True:
@@ -88,7 +93,7 @@ class Pruner:
             lambda: [prune(request.fingerprints - find_used_fingerprints(self._state))]
         )
         self._started_ids.add(request.command_id)
-        self._rewrite_time = time.monotonic()
+        self._rewrite_time, self._has_collected = time.monotonic(), False
 
     async def _check_rewrites(self, request: PruneRequest) -> PruneRequest:
         """Return `request`, with its generation once no object has void rows."""
@@ -97,6 +102,10 @@ class Pruner:
         record_count = sum(map(has_void_rows, self._state.records.values()))
         if record_count != self._void_record_count:
             self._void_record_count, self._rewrite_time = record_count, time.monotonic()
+            self._has_collected = False
+        if record_count and self._get_merge_error() and not self._has_collected:
+            await self._free_space()
+            return request
         generation, reason = None if record_count else self._state.object_generation, None
         if record_count and self._is_chain_removed:
             reason = (
@@ -104,12 +113,20 @@ class Pruner:
                 "add it again, or delete all of its events with `chainfill prune --yes`"
             )
         elif record_count and time.monotonic() - self._rewrite_time > REWRITE_TIMEOUT_SECONDS:
-            cause = self._state.stall_reason or "no worker is free, or the segments cannot be read"
+            cause = self._get_merge_error() or self._state.stall_reason or "no worker is free"
             reason = f"{record_count} segments wait for their rewrite: {cause}"
         updated = replace(request, object_generation=generation, failure_reason=reason)
         if updated != request:
             await update_prune_request(self._store, self._committer.leadership, updated)
         return updated
+
+    async def _free_space(self) -> None:
+        """On full disks, a rewrite needs the space of the objects that are unreferenced already."""
+        try:
+            await self._collector.collect_now(self._state.object_generation, self._grace_seconds)
+        except ObjectStoreError as error:
+            logger.warning("Cannot delete pruned objects: %s", error)
+        self._rewrite_time, self._has_collected = time.monotonic(), True
 
     async def _delete_objects(self, request: PruneRequest, generation: int) -> None:
         leadership = self._committer.leadership

@@ -489,6 +489,7 @@ class Dispatcher:
                     self._chains[chain_key].assigner.cancel_task(task_id)
         for served in self._chains.values():
             served.assigner.is_storage_down = is_outage
+            served.chain.save_error = error
             served.chain.worker_error = served.worker_boundary.failure_reason
             if not self._sessions:
                 served.chain.stall_detector.record_failure("no worker is connected to the leader", now)
