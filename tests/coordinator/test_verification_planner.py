@@ -94,8 +94,11 @@ class World:
                     requests_per_second=1_000,
                     refused_count=0,
                     head_block=LAST_BLOCK,
+                    is_healthy=index not in self.unhealthy_indexes,
                 )
-                for start, limits in zip(self.history_starts, itertools.cycle(self.limits))
+                for index, (start, limits) in enumerate(
+                    zip(self.history_starts, itertools.cycle(self.limits))
+                )
             ]
             planner.observe_load(
                 VerificationLoad(self.has_other_work, True, self.worker_count, statuses),

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from chainfill.metastore.coverage import BlockSet
 from chainfill.model.config.model import MAX_BLOCK, Endpoint
 from chainfill.protocol import VerificationMethod, VerificationReport
+from chainfill.storage.errors import is_storage_error
 
 MIN_RETRY_SECONDS = 1.0
 MAX_RETRY_SECONDS = 60.0
@@ -49,7 +50,7 @@ class Pass:
     block_count: int = 0
     busy_seconds: float = 0.0
     silent_seconds: float = 0.0
-    """For how long it has had work and has compared none of it, while another pass was not stuck."""
+    """For how long it has had work and has compared none of it, while no fault of the cluster has shown."""
     tail: tuple[int, float] = MAX_BLOCK, -math.inf
     """The highest block that could be verified when the pass last reached it, and that time."""
     history_end: int = MAX_BLOCK
@@ -76,6 +77,8 @@ class Pass:
     _retried: BlockSet = field(default_factory=BlockSet)
     """It has failed on these blocks, and has then compared others."""
     _stuck_seconds: float = 0.0
+    _has_endpoint_failed: bool = False
+    """During `silent_seconds`. A task that merely hangs may be waiting for the storage nodes."""
     _awaited_block: tuple[int, float] = -1, -math.inf
     """A block that its endpoint has trailed, and since when."""
     _trailed_blocks: tuple[tuple[int, int], ...] = ()
@@ -107,7 +110,7 @@ class Pass:
     @property
     def is_silent(self) -> bool:
         """Whether the level is raised without this pass."""
-        return self.silent_seconds > SILENCE_SECONDS
+        return self.silent_seconds > SILENCE_SECONDS and self._has_endpoint_failed
 
     @property
     def is_stuck(self) -> bool:
@@ -131,18 +134,25 @@ class Pass:
     def end_silence(self) -> None:
         """Its endpoint has compared other blocks. That shows nothing about those that it is waiting for."""
         if not (self.task_count or self.is_unavailable or self.is_failing):
-            self.silent_seconds = self._stuck_seconds = 0.0
+            self.silent_seconds, self._stuck_seconds, self._has_endpoint_failed = 0.0, 0.0, False
 
     def record_no_work(self) -> None:
         """The blocks on which it has failed have got their level without it."""
         if not (self.task_count or self.deferred):
             self._failure_count = 0
 
-    def record_elapsed_time(self, seconds: float, counts_silence: bool) -> None:
+    def record_elapsed_time(self, seconds: float, counts_silence: bool, is_healthy: bool) -> None:
         self.busy_seconds += seconds * bool(self.task_count)
         if self.task_count or self.is_unavailable or self.is_failing:
             self._stuck_seconds += seconds
             self.silent_seconds += seconds * counts_silence
+            self._has_endpoint_failed |= self.is_unavailable or not is_healthy
+
+    def record_cluster_fault(self, first_block: int, last_block: int) -> None:
+        """A task has left these blocks because of its worker or the storage. Earlier evidence still holds."""
+        self._retried.remove(first_block, last_block)
+        if not self.is_silent:
+            self.silent_seconds, self._has_endpoint_failed = 0.0, False
 
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
         self.call_weight += report.call_weight
@@ -165,6 +175,7 @@ class Pass:
         reason = report.unproven_reason if is_proof_required else "no read has the stored logs"
         for first_block, last_block in failed:
             self._defer_blocks(first_block, last_block, reason or "it is not proven", now)
+        self._has_endpoint_failed = failed == [blocks]
         if failed == [blocks]:
             self._back_off(now)
         else:
@@ -174,6 +185,10 @@ class Pass:
 
     def record_failure(self, first_block: int, last_block: int, reason: str, now: float) -> None:
         """A task has left these blocks. Ever more of them are skipped, as a pruned range needs."""
+        if is_storage_error(reason):
+            self.record_cluster_fault(first_block, last_block)
+        else:
+            self._has_endpoint_failed = True
         if self._failure_count:
             block_count = SKIP_GROWTH ** min(self._failure_count - 1, 8)
             self._defer_blocks(first_block, min(last_block, first_block + block_count - 1), reason, now)

@@ -186,10 +186,14 @@ class VerificationPlanner:
             if self._idle_seconds < START_DELAY_SECONDS and is_saved and self._has_started(definition):
                 self._idle_seconds = START_DELAY_SECONDS
         # A fault that stops all passes, such as that of a worker or the network, is no endpoint's.
-        is_shared_fault = all(item.is_stuck for item in self.rechecks)
-        is_awaited = not self._waits_for_fetch
-        for item in self.rechecks:
-            item.record_elapsed_time(seconds, is_awaited and not is_shared_fault)
+        is_shared_fault = (
+            all(item.is_stuck for item in self.rechecks)
+            or not load.worker_count
+            or not any(status.is_healthy for status in load.endpoints)
+        )
+        counts_silence = not (self._waits_for_fetch or is_shared_fault)
+        for item, status in zip(self.rechecks, load.endpoints, strict=False):
+            item.record_elapsed_time(seconds, counts_silence, status.is_healthy)
         for item in self.rechecks if len(self.rechecks) > 1 and self._state.definitions else ():
             last_block = max(map(self.get_last_block, self._state.definitions))
             item.record_served_block(self._find_served_block(item, last_block), last_block, now)
@@ -303,6 +307,10 @@ class VerificationPlanner:
                 own_pass.history_end = min(own_pass.history_end, task.last_block)
         elif error is not None and not (lease.is_void or lease.wrong_blocks):
             own_pass.record_failure(lease.next_block, task.last_block, error, self._now)
+        elif (
+            error is None and lease.next_block == task.first_block
+        ):  # Its worker is gone, or it was cancelled.
+            own_pass.record_cluster_fault(task.first_block, task.last_block)
 
     def decide_operations(
         self, lease: VerificationLease, report: VerificationReport
