@@ -46,3 +46,18 @@ the real pool granted 52, 557, 3,337 and 3,982 permits in its first four seconds
 - **Resuming closer to the refused rate**, at 96 or 98% of it instead of 92%. A fixed window gained 1 to 4 points and a small bucket
   at most 2, but a token bucket with `Retry-After` refused up to 2.7% of the calls instead of 0.7%. Not used. A bucket with 0.1 s of
   burst stays the weakest case: at 4 to 25 calls a second, 65 to 80% of the limit is used.
+
+## A limit that is lifted
+
+An independent tester (a model) saw `latest` refused for up to 65 s after a low limit had ended. The rate left the old estimate only after six periods without a refusal, although the previous cycles had all ended within three.
+Now a cycle that outlasts the last two runs five times as fast. In the model, with 13 moments of the change for each limit:
+
+| Old limit | Median seconds until four times that rate, before | After |
+|---|---|---|
+| 2 | 626 | 284 |
+| 6 | 166 | 64 |
+| 30 | 54 | 26 |
+| 150 | 52 | 24 |
+
+Under 56 constant limits of seven kinds, no used share fell by more than 0.005, and no refused share rose by more than 0.001. Ten times as fast gained 4 s more at 30, but a fixed window of 150 calls with `Retry-After` fell from 0.865 to 0.82.
+What remains is the cycle itself, which is long at a low rate so that few calls are refused. The test is `test_leaves_a_limit_that_was_lifted`.

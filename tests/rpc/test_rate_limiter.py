@@ -62,6 +62,16 @@ def test_follows_a_changed_limit(new_rate):
     assert result.refused_share < 0.02
 
 
+@pytest.mark.parametrize(("rate", "timeout"), [(6, 110), (30, 35), (150, 35)])
+@pytest.mark.parametrize("start", [200, 210, 220])
+def test_leaves_a_limit_that_was_lifted(rate, timeout, start):
+    limiter, provider = RateLimiter(), TokenBucket(rate)
+    run_clients(limiter, provider, start)
+    provider.rate = provider.capacity = 10 * rate
+    result = run_clients(limiter, provider, timeout, start=start)
+    assert result.refused_count and limiter.estimated_limit > 2 * rate
+
+
 def test_retry_after_pauses_head_calls_too():
     limiter = RateLimiter()
     limiter.record_refusal(limiter.take(1, False, 0.0), 1, retry_after=30, now=1.0)

@@ -4,7 +4,7 @@
 2. A provider's token bucket is empty at each refusal, so the calls accepted between two refusals,
    divided by the time, estimate the limit. After a short pause the rate resumes just below that estimate.
 3. From there it grows slowly, then faster, until the next refusal. That cycle lengthens while the
-   estimates agree.
+   estimates agree. If the refusal is overdue, the rate grows five times as fast.
 4. If nothing is accepted after a pause, the allowance of a fixed window is spent. The pause doubles, and
    the rate ramps up from a fraction of what it was.
 5. Isolated refusals, and those that persist although the rate has fallen, are noise and are discounted.
@@ -40,6 +40,9 @@ PERIOD_RANGE = 16
 PERIODS_PER_INTERVAL = 2
 MAX_PROGRESS = 6.0
 """Periods without a refusal after which the limit has evidently risen, and slow start begins again."""
+OVERDUE_PROGRESS = 0.4
+OVERDUE_SPEEDUP = 5
+"""Once a cycle has outlasted the previous two by `OVERDUE_PROGRESS`, the limit has probably risen."""
 MAX_PERIOD = 10.0
 MIN_CALLS_PER_PERIOD = 200
 MIN_NOISE_SHARE = 0.015
@@ -70,6 +73,8 @@ class RateLimiter:
         self._pause = MIN_PAUSE
         self._period = MAX_PERIOD / PERIOD_RANGE
         self._progress = 0.0
+        self._refusal_progress = (MAX_PROGRESS, MAX_PROGRESS)
+        """At the last two decreases."""
         self._sequence = self._pause_sequence = 0.0
         self._paced_count = self._refused_count = 0.0
         """Since the last pause."""
@@ -164,7 +169,11 @@ class RateLimiter:
         has_paused = self._resume_time > -math.inf
         rate = self.rate + (SLOW_START_GAIN if has_paused or self.has_limit else self._initial_gain) * weight
         if self.estimated_limit is not None:
-            self._progress += weight / max(self.rate, self.estimated_limit) / self._period
+            is_overdue = self._progress > max(2.0, *self._refusal_progress) + OVERDUE_PROGRESS
+            period = (
+                self._period / OVERDUE_SPEEDUP if is_overdue and self._period >= MAX_PERIOD else self._period
+            )
+            self._progress += weight / max(self.rate, self.estimated_limit) / period
             excess = max(0.0, self._progress - 1)
             rate = min(rate, self.estimated_limit * (0.95 + 0.05 * self._progress + 0.02 * excess**3))
             if self._progress > MAX_PROGRESS:
@@ -226,6 +235,7 @@ class RateLimiter:
             self._period = min(self._period, PERIODS_PER_INTERVAL * interval)
         self.estimated_limit = estimate
         self.rate = 0.95 * estimate
+        self._refusal_progress = self._refusal_progress[1], self._progress
         self._progress = 0.0
 
     def _detect_noise(self, rate: float, accepted_count: float) -> bool:
