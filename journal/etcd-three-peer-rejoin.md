@@ -29,6 +29,7 @@ A throwaway soak on real members killed B 0 to 0.3 s after A's rejoin began, wit
 
 A reproduction that waits for the log line "joins as a learner" after an ordinary restart of one of three nodes no longer gets it. `test_quorum_survives_the_loss_of_a_machine_during_the_restart_of_another`
 takes its place, and is stricter: the commits must go on with no restart and no flag. It does not cover a reboot.
+`test_majority_restarts_without_a_machine_that_was_lost_during_the_restart_of_another` has that script's second half: all three stop during the rejoin, and two recover with `--allow-missing-peers`.
 
 ## What has to remain
 

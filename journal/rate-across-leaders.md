@@ -46,6 +46,17 @@ applied the move or their leases have ended, and then for one more second (`lead
 The leader, its probe and a peer's each need one call a second, so a limit below 3 counts as 3 during a comparison. Without probes, such a chain would stay on a leader that has lost its provider.
 Coordinators of an earlier release ignore the new request, so during an upgrade a slow leader hands over only within its release.
 
+## Results
+
+On real processes, on a shared machine:
+
+| Case | Calls a second |
+|---|---|
+| A leader is cut off in a backfill, at a limit of 40 | At most 40 |
+| The same at the head of a fast chain, at 25 | At most 25 |
+| The provider fails while three coordinators probe it, at 4 | At most 4 |
+| A backfill at a limit of 40 with 0, 1.2 and 2.5 s added to each round trip to etcd, in one term | 34, 33 and 28. Before: 30 to 34, 24 and 5 |
+
 ## Costs
 
 - Under a configured rate, a failover, a move and an `apply` take 1 s longer, and a move up to 0.5 s more for the confirmations.

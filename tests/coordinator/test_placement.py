@@ -73,6 +73,20 @@ def test_only_the_chains_of_a_silent_member_move_and_return_after_a_delay():
     assert len(cluster.run_rounds(2)) == 4
 
 
+def test_member_that_keeps_failing_does_not_take_chains_by_its_own_decision():
+    cluster = start_cluster(12)
+    member = cluster.members["b"]
+    for incarnation in range(2, 6):
+        cluster.silent_names = {"b"}
+        cluster.run_rounds(3)
+        cluster.members["b"], cluster.silent_names = replace(member, incarnation=incarnation), set()
+        own_placement = Placement("b")
+        for _ in range(20):
+            assert not cluster.run_rounds(ROUND_SECONDS)
+            own_placement.observe_members(cluster.members.values(), cluster.now)
+            assert own_placement.decide_table(cluster.table, cluster.groups, 0) is cluster.table
+
+
 def test_outage_of_the_store_moves_nothing():
     cluster = start_cluster(6)
     cluster.silent_names = {"b", "c"}

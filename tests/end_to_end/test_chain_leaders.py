@@ -41,6 +41,7 @@ def test_apply_and_failover_leave_the_other_chains_alone(testbed):
         testbed, indexer, config.replace("chain_id =", "finality_depth = 90\nchain_id =", 1), "--wait"
     )
     wait_until(has_restarted_only_the_changed_chain, "the restart of one chain", 60)
+    assert sum(leader != leaders[name] for name, leader in get_leaders().items()) < 5
 
     indexer.signal_processes("coordinator", "node2", signal.SIGSTOP)
     wait_until(

@@ -107,6 +107,24 @@ async def test_quorum_survives_the_loss_of_a_machine_during_the_restart_of_anoth
         await writer.assert_no_loss()
 
 
+async def test_majority_restarts_without_a_machine_that_was_lost_during_the_restart_of_another(testbed):
+    cluster = NodeCluster(testbed).start()
+    restarted, _, remaining = cluster.peers
+    async with run_writer(remaining) as writer:
+        restarted.kill()
+        await writer.wait_for_commits()
+        restarted.start()
+        async with asyncio.timeout(60):
+            while "joins " not in restarted.read_log():
+                await asyncio.sleep(0.002)
+        cluster.kill()
+        for node in (restarted, remaining):
+            node.start("--allow-missing-peers")
+        for node in (restarted, remaining):
+            await asyncio.to_thread(node.wait_for_voter)
+        await writer.assert_no_loss()
+
+
 @pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="one of the two remaining voters is lost")
 async def test_majority_recovers_if_a_machine_was_lost_during_the_replacement_of_another(testbed):
     cluster = NodeCluster(testbed).start()

@@ -239,7 +239,9 @@ class Placement:
         if has_new_member := not identities <= self._balanced_members:
             self._balanced_members |= identities
             sources = set(members)
-        groups = self._list_movable_groups(leaders, members, has_new_member) if sources else []
+        if not sources or self._own_name not in leaders.values():
+            return  # A member that has just started knows neither its own failures nor the chains' backoffs.
+        groups = self._list_movable_groups(leaders, members, has_new_member)
         while groups:
             target = _choose_member(targets, members, loads)
             gains = {}
