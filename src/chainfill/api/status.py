@@ -99,19 +99,15 @@ def _get_saved_fraction(
     state: ChainState, definition: ChainDefinition, progress: ChainProgress | None
 ) -> float:
     """Return the saved share of the work, or of the blocks while the leader has no estimate."""
+    if progress is not None and progress.saved_fraction is not None:
+        return progress.saved_fraction
     ends = [definition.end_block, state.head_report.head_block if state.head_report else None]
     last_block = min((end for end in ends if end is not None), default=None)
     if last_block is None:
         return 0.0
     block_count = last_block + 1 - min(source.start_block for source in definition.sources)
     saved_count = sum(last + 1 - first for first, last in _find_saved_ranges(state, definition))
-    if saved_count >= block_count:
-        return 1.0
-    return (
-        saved_count / block_count
-        if progress is None or progress.saved_fraction is None
-        else progress.saved_fraction
-    )
+    return 1.0 if saved_count >= block_count else saved_count / block_count
 
 
 async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
@@ -165,6 +161,7 @@ def _build_chain_status(
     watermark = snapshot.watermark if snapshot else None
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
     indexing_state, stall_reason = reader.get_indexing_state()
+    is_at_end = indexing_state in ("live", "complete")
     errors = [(state.last_error.unix_time, state.last_error.reason)] if state.last_error else []
     errors += [progress.task_failure] if progress and progress.task_failure else []
     last_error_time, last_error = max(errors) if errors else (None, None)
@@ -201,9 +198,9 @@ def _build_chain_status(
         start_block=min(source.start_block for source in newest.sources),
         end_block=newest.end_block,
         saved_event_count=state.get_snapshot(stored).saved_event_count,
-        saved_fraction=_get_saved_fraction(state, stored, progress),
+        saved_fraction=_get_saved_fraction(state, stored, None if is_at_end else progress),
         events_per_second=progress.events_per_second if progress else None,
-        estimated_seconds_left=progress.estimated_seconds_left if progress else None,
+        estimated_seconds_left=progress.estimated_seconds_left if progress and not is_at_end else None,
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
         config_warning=context.settings.read_config_warning(),

@@ -1,10 +1,11 @@
 """The rate, the saved share and the remaining time of a backfill. No I/O and no clock.
 
-Work is the fewest calls that a block range needs under the provider's caps. The remaining time is the work
-left over the rate at which it has fallen, so overheads that apply to all blocks cancel. See
-journal/remaining-time.md.
+Work is the fewest calls that a block range needs under the provider's caps, for its fetch and for its
+required level. The remaining time is the work left over the rate at which it has fallen, so overheads that
+apply to all blocks cancel. The follower's catch-up comes after that. See journal/remaining-time.md.
 """
 
+import math
 from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
@@ -14,9 +15,11 @@ from numpy.typing import NDArray
 
 from chainfill.coordinator.progress.density import DensityProfile
 from chainfill.coordinator.scheduling.scheduler import Lease
+from chainfill.metastore.assurance import LEVEL_MARKS
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet, get_end_block, get_start_block
+from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_start_block
 from chainfill.metastore.manifest import RecordKind
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, Source
 from chainfill.protocol import Task, TaskStatus
 
@@ -27,16 +30,37 @@ WINDOW_SHARE = 0.5
 MIN_MEASURED_CALLS = 0.5
 MIN_MEASURED_SHARE = 0.001
 """Progress below both of these, such as a rounding error during a stall, gives no estimate."""
+PROOF_CALLS_PER_BLOCK = 2.0
+HEADER_CALLS_PER_BLOCK, LOG_CALLS_PER_BLOCK = 1.0, 1.5
+"""Of the follower, with its polls. It reads logs only for a block that may have events."""
+MIN_CATCH_UP_SHARE = 0.2
+"""Of the rate, that new blocks are assumed to leave."""
+MIN_OWN_PACE_SHARE = 0.1
+"""A verification that has done less than this share of the work is still waiting for the fetch."""
+OVERESTIMATED_PACE = 0.5
+"""A `saved_fraction` that has proved too high rises at this pace until the estimate has reached it."""
+MAX_GAP_SHARE = 0.2
+"""While a larger share of the chain has no sample in a row, the density is assumed to grow linearly."""
+MAX_NEW_WORK_SHARE = 0.01
+"""More new work between two estimates is a loss of saved work, which lowers `saved_fraction`."""
 
 _Ranges = NDArray[np.int64]
 """One row of first and last block for each range."""
-_Stages = list[dict[RecordKind, _Ranges]]
-"""The blocks that have yet to pass each of several equally costly stages."""
+
+
+class _Backlog(NamedTuple):
+    stages: list[dict[RecordKind, _Ranges]]
+    """The blocks that have yet to pass each of the equally costly stages of their fetch."""
+    unverified: _Ranges
 
 
 class CallLimits(NamedTuple):
     max_range: int | None
     max_results: float
+    endpoint_count: int = 1
+    """Each one rechecks all blocks."""
+    calls_per_second: float = math.inf
+    has_rate_limit: bool = False
 
 
 class Estimate(NamedTuple):
@@ -49,10 +73,10 @@ class RateMeter:
         self.total = 0
         self._samples: deque[tuple[float, int]] = deque()
 
-    def measure_rate(self, now: float) -> float:
+    def measure_rate(self, now: float, window_seconds: float = MIN_WINDOW_SECONDS) -> float:
         """Return the recent growth of `total` per second."""
         self._samples.append((now, self.total))
-        while len(self._samples) > 2 and now - self._samples[1][0] >= MIN_WINDOW_SECONDS:
+        while len(self._samples) > 2 and now - self._samples[1][0] >= window_seconds:
             self._samples.popleft()
         start_time, start_total = self._samples[0]
         return (self.total - start_total) / max(now - start_time, 1.0)
@@ -66,8 +90,12 @@ class BackfillEstimator:
         self.definition = state.definitions[-1]
         self._first_block = min(source.start_block for source in self.definition.sources)
         self.profiles = {kind: DensityProfile(self._first_block, self.last_block) for kind in RecordKind}
-        self._history: deque[tuple[float, _Stages]] = deque()
+        self._history: deque[tuple[float, _Backlog]] = deque()
         self._start_time = 0.0
+        self._last_fraction: tuple[float, _Backlog, float] | None = None
+        """With the unsaved work and the follower's calls at that time."""
+        self._first_head: tuple[float, int] | None = None
+        self._max_catch_up_calls = 0.0
         for kind, profile in self.profiles.items():
             # Sources that are nearly complete say nothing about the work of one that was just added.
             source = min(self.definition.sources, key=lambda item: state.coverage.get_prefix_end(kind, item))
@@ -85,14 +113,15 @@ class BackfillEstimator:
             self.profiles[_get_kind(task)].add_rows(previous.next_block, status.next_block - 1, row_count)
 
     def estimate_progress(self, now: float, leases: Collection[Lease], limits: CallLimits) -> Estimate:
-        unsaved = {kind: self._find_unsaved_blocks(kind) for kind in RecordKind}
-        has_costs = limits.max_range or not self.profiles[RecordKind.EVENTS].is_empty
-        if not (has_costs and any(unsaved[RecordKind.EVENTS])):
-            self._history.clear()
+        unsaved = {kind: self._find_missing_blocks(self._state.coverage, kind) for kind in RecordKind}
+        if not limits.max_range and self.profiles[RecordKind.EVENTS].is_empty:
             return Estimate()
-        unsaved_work = self._count_work([_to_arrays(unsaved)], limits)
-        all_blocks = BlockSet([(self._first_block, self.last_block)])
-        total_work = self._count_work([_to_arrays(dict.fromkeys(RecordKind, all_blocks))], limits)
+        unverified = _to_array(self._find_unverified_blocks())
+        is_done = not (any(unsaved[RecordKind.EVENTS]) or len(unverified))
+        fraction = self._estimate_fraction(_Backlog([_to_arrays(unsaved)], unverified), limits)
+        if is_done:
+            self._history.clear()
+            return Estimate(fraction, self._estimate_catch_up_seconds(now, limits))
         # A range that is scanned but not proven takes about as many calls again.
         stages = []
         for is_scan in False, True:
@@ -103,12 +132,39 @@ class BackfillEstimator:
                     for kind in [_get_kind(task), *[RecordKind.CHILDREN] * bool(task.child_mask)]:
                         unsaved[kind].remove(task.first_block, min(last_block, task.last_block))
             stages.append(_to_arrays(unsaved))
-        return Estimate(1 - unsaved_work / total_work, self._estimate_seconds(now, stages, limits))
+        seconds = self._estimate_seconds(now, _Backlog(stages, unverified), limits)
+        catch_up_seconds = self._estimate_catch_up_seconds(now, limits)
+        return Estimate(fraction, None if seconds is None else seconds + catch_up_seconds)
 
-    def _estimate_seconds(self, now: float, unfetched: _Stages, limits: CallLimits) -> float | None:
+    def _estimate_fraction(self, unsaved: _Backlog, limits: CallLimits) -> float:
+        """Denser blocks than expected slow it down, and only a loss of saved work lowers it."""
+        blocks = BlockSet([(self._first_block, self.last_block)])
+        block_count = max(1, self.last_block + 1 - self._first_block)
+        # Without a rate limit the follower's calls are few batches.
+        catch_up_calls = self._count_catch_up_calls() * limits.has_rate_limit
+        self._max_catch_up_calls = max(self._max_catch_up_calls, catch_up_calls)
+        whole = _Backlog([_to_arrays(dict.fromkeys(RecordKind, blocks))], _to_array(blocks))
+        total_work = sum(self._count_work(whole, limits)) + self._max_catch_up_calls
+        work_left = sum(self._count_work(unsaved, limits)) + catch_up_calls
+        fraction = max(0.0, 1 - work_left / total_work) if total_work else 0.0
+        if len(self.profiles[RecordKind.EVENTS].find_widest_gap()) > MAX_GAP_SHARE * block_count:
+            unsaved_count = int((np.diff(unsaved.stages[0][RecordKind.EVENTS]) + 1).sum())
+            fraction = min(fraction, (1 - unsaved_count / block_count) ** 2)
+        if self._last_fraction is not None:
+            last_fraction, last_unsaved, last_calls = self._last_fraction
+            last_work = sum(self._count_work(last_unsaved, limits))
+            if work_left - catch_up_calls - last_work <= MAX_NEW_WORK_SHARE * total_work:
+                done_share = max(0.0, 1 - work_left / max(last_work + last_calls, MIN_MEASURED_CALLS))
+                fraction = max(
+                    fraction, last_fraction + OVERESTIMATED_PACE * done_share * (1 - last_fraction)
+                )
+        self._last_fraction = fraction, unsaved, catch_up_calls
+        return fraction
+
+    def _estimate_seconds(self, now: float, backlog: _Backlog, limits: CallLimits) -> float | None:
         if not self._history:
             self._start_time = now
-        self._history.append((now, unfetched))
+        self._history.append((now, backlog))
         # Under a range cap the cost of a block hardly varies, so older progress is as informative.
         share = 1 if limits.max_range else WINDOW_SHARE
         window = min(max(MIN_WINDOW_SECONDS, share * (now - self._start_time)), MAX_WINDOW_SECONDS)
@@ -116,27 +172,70 @@ class BackfillEstimator:
             self._history.popleft()
         # Both ends are valued by today's profile, so a new sample is not mistaken for progress.
         start_time, earlier = self._history[0]
-        work_left = self._count_work(unfetched, limits)
-        work_done = self._count_work(earlier, limits) - work_left
-        is_measured = work_done > min(MIN_MEASURED_CALLS, MIN_MEASURED_SHARE * work_left)
-        return (now - start_time) * work_left / work_done if is_measured else None
+        left, earlier_left = self._count_work(backlog, limits), self._count_work(earlier, limits)
+        work_left, work_done = sum(left), sum(earlier_left) - sum(left)
+        if work_done <= min(MIN_MEASURED_CALLS, MIN_MEASURED_SHARE * work_left):
+            return None
+        window_count, verified_work = work_left / work_done, earlier_left[1] - left[1]
+        # Under a rate limit the verification gets the fetch's calls later. Otherwise it may stay slower.
+        if not limits.has_rate_limit and verified_work > MIN_OWN_PACE_SHARE * work_done:
+            window_count = max(window_count, left[1] / verified_work)
+        return (now - start_time) * window_count
 
-    def _count_work(self, stages: _Stages, limits: CallLimits) -> float:
-        total = 0.0
+    def _estimate_catch_up_seconds(self, now: float, limits: CallLimits) -> float:
+        if (report := self._state.head_report) is None:
+            return 0.0
+        first_time, first_head = self._first_head = self._first_head or (now, report.head_block)
+        block_rate = max(0, report.head_block - first_head) / max(now - first_time, MIN_WINDOW_SECONDS)
+        rate = max(limits.calls_per_second, 0.01)
+        spare_rate = max(rate - block_rate * self._count_block_calls(), MIN_CATCH_UP_SHARE * rate)
+        return self._count_catch_up_calls() / spare_rate
+
+    def _count_block_calls(self) -> float:
+        density = float(self.profiles[RecordKind.EVENTS].estimate_densities()[-1])
+        return HEADER_CALLS_PER_BLOCK + LOG_CALLS_PER_BLOCK * min(1.0, density)
+
+    def _count_catch_up_calls(self) -> float:
+        report, tip = self._state.head_report, self._state.tip
+        if report is None or tip is None:
+            return 0.0
+        last_block = min(report.head_block, self.definition.end_block or MAX_BLOCK)
+        return max(0, last_block - tip.number) * self._count_block_calls()
+
+    def _count_work(self, backlog: _Backlog, limits: CallLimits) -> tuple[float, float]:
+        """Return that of the fetch and that of the verification."""
+        fetch_work = verification_work = 0.0
         for kind, profile in self.profiles.items():
             # Without discovery tasks, the tasks for events find the children too.
             if kind is RecordKind.EVENTS or not profile.is_empty:
                 edges = np.append(profile.edges[:-1], max(profile.edges[-1], self.last_block + 1))
                 min_cost = 1 / (limits.max_range or edges[-1] - edges[0])
                 costs = np.maximum(min_cost, profile.estimate_densities() / limits.max_results)
-                cumulative = np.append(0, np.cumsum(costs * np.diff(edges)))
-                ranges = np.concatenate([stage[kind] for stage in stages])
-                total += np.diff(np.interp(np.add(ranges, [0, 1]), edges, cumulative)).sum().item()
-        return total
+                ranges = np.concatenate([stage[kind] for stage in backlog.stages])
+                fetch_work += _sum_costs(ranges, edges, costs) / len(backlog.stages)
+                if kind is RecordKind.EVENTS:
+                    costs = self._get_verification_costs(costs, limits)
+                    verification_work = _sum_costs(backlog.unverified, edges, costs)
+        return fetch_work, verification_work
 
-    def _find_unsaved_blocks(self, kind: RecordKind) -> BlockSet:
+    def _get_verification_costs(
+        self, fetch_costs: NDArray[np.float64], limits: CallLimits
+    ) -> NDArray[np.float64]:
+        match self.definition.required_level:
+            case AssuranceLevel.RECHECKED:
+                return fetch_costs * limits.endpoint_count
+            case AssuranceLevel.PROVEN:
+                return np.full_like(fetch_costs, PROOF_CALLS_PER_BLOCK)
+        return np.zeros_like(fetch_costs)
+
+    def _find_unverified_blocks(self) -> BlockSet:
+        if (mark := LEVEL_MARKS.get(self.definition.required_level)) is None:
+            return BlockSet()
+        return self._find_missing_blocks(self._state.assurance.get_coverage(mark), RecordKind.EVENTS)
+
+    def _find_missing_blocks(self, coverage: Coverage, kind: RecordKind) -> BlockSet:
         def list_gaps(source: Source) -> list[tuple[int, int]]:
-            blocks = self._state.coverage.get_blocks(kind, source.fingerprint)
+            blocks = coverage.get_blocks(kind, source.fingerprint)
             return blocks.list_gaps(
                 get_start_block(kind, source), min(self.last_block, get_end_block(kind, source))
             )
@@ -152,5 +251,15 @@ def _get_kind(task: Task) -> RecordKind:
     return RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN
 
 
+def _sum_costs(ranges: _Ranges, edges: NDArray[np.float64], costs: NDArray[np.float64]) -> float:
+    """`costs` has that of one block between each two `edges`."""
+    cumulative = np.append(0, np.cumsum(costs * np.diff(edges)))
+    return float(np.diff(np.interp(np.add(ranges, [0, 1]), edges, cumulative)).sum())
+
+
+def _to_array(blocks: BlockSet) -> _Ranges:
+    return np.array(list(blocks), np.int64).reshape(-1, 2)
+
+
 def _to_arrays(blocks: dict[RecordKind, BlockSet]) -> dict[RecordKind, _Ranges]:
-    return {kind: np.array(list(ranges), np.int64).reshape(-1, 2) for kind, ranges in blocks.items()}
+    return {kind: _to_array(ranges) for kind, ranges in blocks.items()}

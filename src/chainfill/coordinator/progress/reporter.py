@@ -8,7 +8,14 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from chainfill.coordinator.progress.estimator import BackfillEstimator, CallLimits, Estimate, RateMeter
+from chainfill.coordinator.progress.estimator import (
+    MIN_WINDOW_SECONDS,
+    WINDOW_SHARE,
+    BackfillEstimator,
+    CallLimits,
+    Estimate,
+    RateMeter,
+)
 from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.metastore.chain_state import ChainState
@@ -33,6 +40,9 @@ SAMPLE_SHARE = 0.01
 """Of the responses that all events would fill."""
 SAMPLE_LOG_COUNT = 100
 LAST_COMMIT_SECONDS = 0.5
+MAX_RATE_WINDOW_SECONDS = 120.0
+MIN_LAG_BLOCKS = 64
+"""A follower that is closer to the head gets no estimate, whose start visits every record."""
 
 
 class ProgressReporter:
@@ -45,6 +55,7 @@ class ProgressReporter:
         permits: LocalPermitSource,
     ) -> None:
         self.saved_events = RateMeter()
+        self._fetched_events = RateMeter()
         self.get_assurance_warning: Callable[[], str | None] = lambda: None
         self.on_status: Callable[[Task, TaskStatus, TaskStatus], None] = lambda *_: None
         """Gets a task, its previous status and its new one."""
@@ -75,49 +86,72 @@ class ProgressReporter:
     def record_status(self, status: TaskStatus) -> None:
         """Call before the scheduler takes `status`."""
         self._children.topic_counts.add_masks(status.topic_counts)
-        if self._estimator is None:
-            self._estimator = BackfillEstimator(self._state)
         lease = self._leases[status.task_id]
-        self._estimator.record_status(lease.task, lease.status, status)
+        if estimator := self._estimator or self._update_estimator():
+            estimator.record_status(lease.task, lease.status, status)
+        if lease.task.event_mask and not lease.task.replaces:
+            self._fetched_events.total += status.row_count - lease.status.row_count
         self.on_status(lease.task, lease.status, status)
 
     def get_progress(self) -> ChainProgress:
         now, leases = time.monotonic(), self._leases.values()
-        if self._estimator is not None and (now >= self._next_estimate_time or not leases):
+        if (estimator := self._update_estimator()) is None:
+            self._estimate = Estimate()
+        elif now >= self._next_estimate_time or not leases:
             self._next_estimate_time = now + len(leases) / ESTIMATED_LEASES_PER_SECOND
-            self._estimate = self._estimator.estimate_progress(now, leases, self._get_limits())
+            self._estimate = estimator.estimate_progress(now, leases, self._get_limits())
         if self._estimate.saved_fraction is None:
             self._idle_time = now
         tasks = (lease.task for lease in leases if lease.task.event_mask)
-        definition = self._state.query_definition
+        definition, seconds = self._state.query_definition, self._estimate.seconds_left
         return ChainProgress(
             in_flight_ranges=sorted((task.first_block, task.last_block) for task in tasks),
             task_count=len(leases),
-            events_per_second=self.saved_events.measure_rate(now),
-            estimated_seconds_left=self._estimate_seconds_left(),
+            events_per_second=self._measure_event_rate(now),
+            estimated_seconds_left=None
+            if seconds is None or self._state.stall_reason
+            else seconds + LAST_COMMIT_SECONDS,
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self._name)),
             saved_fraction=self._estimate.saved_fraction,
             assurance_warning=self.get_assurance_warning(),
             saved_event_count=self._state.get_snapshot(definition).saved_event_count if definition else 0,
         )
 
-    def _estimate_seconds_left(self) -> float | None:
-        """Add the time that the follower then needs, at one header for each unfinalized block."""
-        state, (saved_fraction, seconds) = self._state, self._estimate
-        if self._estimator is None or state.head_report is None or state.tip is None:
+    def _update_estimator(self) -> BackfillEstimator | None:
+        """There is one from when the newest definition is far behind until it has reached the head."""
+        state = self._state
+        if not state.definitions or state.backfill_end_block is None:
             return None
-        last_block = min(state.head_report.head_block, self._estimator.definition.end_block or MAX_BLOCK)
-        block_count = max(0, last_block - state.tip.number)
-        if seconds is None and (
-            saved_fraction is not None or self._leases or state.stall_reason or not block_count
+        definition, report = state.definitions[-1], state.head_report
+        watermark, end_block = state.get_watermark(definition) or 0, definition.end_block or MAX_BLOCK
+        head_block = min(report.head_block if report else MAX_BLOCK, end_block)
+        if watermark >= head_block - 1 or (
+            self._estimator and self._estimator.definition.version != definition.version
         ):
-            return None
-        rate = max(item.requests_per_second for item in self._permits.describe_endpoints(self._name))
-        return (seconds or 0) + LAST_COMMIT_SECONDS + block_count / max(rate, 0.01)
+            self._estimator = None
+        elif self._estimator is None and (
+            watermark < min(state.backfill_end_block, end_block) or head_block - watermark > MIN_LAG_BLOCKS
+        ):
+            self._estimator = BackfillEstimator(state)
+        return self._estimator
+
+    def _measure_event_rate(self, now: float) -> float:
+        """A backfill saves rarely under a rate limit, and its fetch takes turns with its recheck."""
+        window = min(max(MIN_WINDOW_SECONDS, WINDOW_SHARE * (now - self._idle_time)), MAX_RATE_WINDOW_SECONDS)
+        fetched_rate = self._fetched_events.measure_rate(now, window)
+        saved_rate = self.saved_events.measure_rate(now)
+        is_fetching = any(lease.task.event_mask for lease in self._leases.values())
+        return 0.0 if self._state.stall_reason else fetched_rate if is_fetching else saved_rate
 
     def _get_limits(self) -> CallLimits:
-        max_results = max(item.limits.max_results for item in self._permits.describe_endpoints(self._name))
-        return CallLimits(self._permits.get_range_cap(self._name), max_results)
+        endpoints = self._permits.describe_endpoints(self._name)
+        return CallLimits(
+            self._permits.get_range_cap(self._name),
+            max(item.limits.max_results for item in endpoints),
+            len(endpoints),
+            max(item.requests_per_second for item in endpoints),
+            all(item.limits.has_rate_limit for item in endpoints),
+        )
 
     def _choose_gap(self, estimator: BackfillEstimator, sample_count: int) -> range | None:
         """Return the blocks in whose middle the next sample is due, if one is."""

@@ -1,4 +1,4 @@
-"""Expected failures of docs/known-issues.md: the ETA, the rate, the percentage and the end of a stall."""
+"""What a leader reports: the ETA, the rate, the percentage and the end of a stall."""
 
 import asyncio
 import time
@@ -12,6 +12,7 @@ from chainfill.metastore.manifest import (
     AddRecord,
     ManifestEntry,
     RecordKind,
+    RemoveRecords,
     ReportHead,
     RowCount,
     SetAssurance,
@@ -23,7 +24,6 @@ from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator import test_dispatcher
 from tests.coordinator.model import CONFIG
 from tests.coordinator.test_dispatcher import LAST_BLOCK
-from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.harness.waiting import wait_until_async
 
 RECHECKED_CONFIG = CONFIG.replace('"fetched"', '"rechecked"')
@@ -84,7 +84,6 @@ async def backfill(monkeypatch, tmp_path):
     leader.permits.close()
 
 
-@mark_known_issue("The estimate counts only the first read")
 async def test_eta_includes_the_required_recheck(backfill):
     """The first read takes 100 s, and the recheck 400 s from the same start."""
     fingerprints = tuple(source.fingerprint for source in backfill.definition.sources)
@@ -96,10 +95,9 @@ async def test_eta_includes_the_required_recheck(backfill):
         seconds_left = backfill.get_progress(10).estimated_seconds_left
 
     assert backfill.state.get_watermark(backfill.definition) == 224_999
-    check_expected(310 / 2 <= seconds_left <= 310 * 2, f"the ETA is {seconds_left:.0f} s instead of 310 s")
+    assert 310 / 2 <= seconds_left <= 310 * 2, f"the ETA is {seconds_left:.0f} s instead of 310 s"
 
 
-@mark_known_issue("The rate counts the records that were saved in the last 10 s")
 async def test_rate_is_steady_if_a_record_is_saved_every_20_seconds(backfill):
     rates = []
     for step in range(1, 21):
@@ -108,10 +106,9 @@ async def test_rate_is_steady_if_a_record_is_saved_every_20_seconds(backfill):
             backfill.save_blocks(5_000 * (step - 4), 5_000 * step - 1, 2_000)
         rates.append(backfill.get_progress(5).events_per_second)
 
-    check_expected(all(60 < rate < 160 for rate in rates[8:]), f"100 events a second show as {rates[8:]}")
+    assert all(60 < rate < 160 for rate in rates[8:]), f"100 events a second show as {rates[8:]}"
 
 
-@mark_known_issue("Each estimate values the saved work by the newest densities")
 async def test_saved_fraction_does_not_fall_when_denser_blocks_are_found(backfill):
     await backfill.fetch_blocks(500_000, 500_000)
     backfill.save_blocks(0, 499_999, 500_000)
@@ -120,7 +117,17 @@ async def test_saved_fraction_does_not_fall_when_denser_blocks_are_found(backfil
     await backfill.fetch_blocks(600_000, 1_500_000)
 
     fraction = backfill.get_progress(10).saved_fraction
-    check_expected(fraction >= first_fraction, f"saved_fraction fell from {first_fraction} to {fraction}")
+    assert fraction >= first_fraction, f"saved_fraction fell from {first_fraction} to {fraction}"
+
+
+async def test_saved_fraction_falls_when_saved_blocks_are_discarded(backfill):
+    await backfill.fetch_blocks(900_000, 900_000)
+    backfill.save_blocks(0, 899_999, 900_000)
+    assert backfill.get_progress(10).saved_fraction > 0.4
+
+    backfill.commit(RemoveRecords((f"{RecordKind.EVENTS}0",)))
+
+    assert backfill.get_progress(10).saved_fraction < 0.1
 
 
 async def test_stall_ends_when_the_tasks_fetch_blocks_again(backfill):
