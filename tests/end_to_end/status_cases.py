@@ -12,6 +12,7 @@ import asyncio
 import gc
 import json
 import os
+import re
 import sys
 import tempfile
 import time
@@ -24,9 +25,10 @@ from chainfill.coordinator.derived.runner import TimelineRunner
 from chainfill.coordinator.head.linker import Linker
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.storage import ObjectStoreError
+from chainfill.testbed.http import open_response
 from chainfill.worker.tasks.runner import TaskRunner
 from chainfill.worker.tasks.verification.runner import VerificationRunner
-from tests.promises.derived import add_derived_config
+from tests.promises.derived import DERIVED_CONFIG, add_derived_config
 from tests.scenarios.__main__ import seed_generators
 
 
@@ -35,7 +37,8 @@ class Deployment:
         """`settings` are the simulator's, with `__` for the dot."""
         settings = {key.replace("__", "."): value for key, value in settings.items()}
         simulator = virtual_processes.VirtualSimulator(directory, profile, settings, seed=1, scale=scale)
-        simulator.config_path.write_text(edit_config(simulator.config_path.read_text()))
+        self.original_config = simulator.config_path.read_text()
+        simulator.config_path.write_text(edit_config(self.original_config))
         self.chain = simulator.chain
         self.indexer = virtual_processes.VirtualIndexer(simulator.config_path, directory, worker_count=1)
         self.indexer.start()
@@ -127,6 +130,78 @@ def check_failing_optional_tasks_do_not_restart_the_head(directory):
     assert {status["state"] for status in statuses} == {"live"}
     assert "planted" in statuses[-1]["last_error"]
     assert statuses[-1]["transaction_frontier"] >= statuses[-1]["watermark"] - 2
+
+
+def add_table(name):
+    """Return a function that adds only that table of `DERIVED_CONFIG`."""
+    table = next(item for item in DERIVED_CONFIG.split("\n\n") if f"[calls.{name}]" in item)
+    return lambda config: f"{config}\n{table}\n"
+
+
+def check_table_follows_fast_finality_beside_the_backfill_of_an_apply(directory):
+    def remove_source(config):
+        return add_table("first_balances")(
+            re.sub(r"(?s)\[sources\.V3Pool\].*?(?=\n\[sources\.(?!V3Pool)|$)", "", config)
+        )
+
+    settings = {"chain__finality_depth": 2, "chain__block_time": 0.5, "provider__max_block_range": 10}
+    deployment = Deployment(directory, scale=0.5, edit_config=remove_source, **settings)
+    status = deployment.read_statuses(300, lambda item: (item["call_frontier"] or 0) > 10_000)[-1]
+    assert status["call_frontier"] > 10_000
+    deployment.chain.post("provider", requests_per_second=30, state_blocks=64)
+    deployment.indexer.kill()
+    deployment.indexer.config_path.write_text(add_table("first_balances")(deployment.original_config))
+    time.sleep(5)
+    deployment.indexer.start()
+
+    statuses = deployment.read_statuses(80)[-40:]
+
+    assert all(status["pending_config_version"] for status in statuses), statuses[-1]
+    assert max(status["watermark"] - status["call_frontier"] for status in statuses) < 32, statuses[-1]
+
+
+def check_new_blocks_get_their_calls_above_blocks_whose_state_is_gone(directory):
+    settings = {"chain__finality_depth": 300, "chain__block_time": 0.5, "provider__state_blocks": 64}
+    deployment = Deployment(directory, scale=0.05, edit_config=add_table("pool_states"), **settings)
+    first_block = deployment.wait_for_state("live", 30)["watermark"]
+
+    last_block = deployment.read_statuses(100)[-1]["watermark"] - 8
+
+    assert last_block - first_block > 128
+    parameters = {"from_block": first_block, "to_block": last_block}
+    with open_response(f"{deployment.indexer.api.chain_url}/calls/pool_states", parameters) as response:
+        assert response.read()
+
+
+def check_derived_data_of_new_blocks_leave_calls_for_the_recheck(directory):
+    def edit_config(config):
+        return add_derived_tables(config).replace("rpc_urls", 'required_assurance = "fetched"\nrpc_urls', 1)
+
+    settings = {"chain__block_time": 0.25, "chain__live_events_per_block": 40}
+    deployment = Deployment(directory, edit_config=edit_config, provider__requests_per_second=30, **settings)
+
+    statuses = deployment.read_statuses(200)
+
+    assert statuses[-1]["rechecked_block"] >= statuses[0]["head_block"], statuses[-1]
+    assert "transaction_fields" in statuses[-1]["derived_warning"]
+    assert any("rate limit is used up" in (status["derived_stall_reason"] or "") for status in statuses)
+
+
+def check_rate_limit_is_learned_from_the_text_of_refused_calls(directory):
+    text = {"rate": {"status": 200, "code": -32_000, "message": "too many requests, slow down"}}
+    settings = {"provider__dialect": "unknown", "provider__error_texts": text, "chain__block_time": 12}
+    deployment = Deployment(directory, scale=1, edit_config=add_table("pool_states"), **settings)
+    deployment.wait_for_state("live", 30)
+    deployment.chain.post("provider", requests_per_second=50)
+    deployment.read_statuses(20)
+    deployment.chain.post("counters/reset")
+
+    statuses = deployment.read_statuses(60)
+
+    counters = deployment.chain.get("counters")
+    assert counters["refusals_by_reason"].get("rate", 0) < 0.15 * counters["calls"], counters
+    assert statuses[0]["call_frontier"] < statuses[-1]["call_frontier"] < statuses[-1]["watermark"]
+    assert not any(status["derived_stall_reason"] for status in statuses)
 
 
 def run_case(name):

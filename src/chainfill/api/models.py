@@ -36,6 +36,7 @@ class ChainStatus(Struct):
     transaction_frontier: int | None
     call_frontier: int | None
     derived_stall_reason: str | None
+    derived_warning: str | None
     watermark: int | None
     watermark_hash: str | None
     finalized_block: int | None

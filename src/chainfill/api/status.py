@@ -26,6 +26,7 @@ from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.query.errors import UnavailableError
 from chainfill.query.event_counter import OutdatedSnapshotError
+from chainfill.query.snapshots import MAX_LIVE_LAG_BLOCKS
 from chainfill.query.sql.tables import EventTable, list_tables
 
 SYNCHRONIZE_TIMEOUT_SECONDS = 0.5
@@ -181,6 +182,7 @@ def _build_chain_status(
         ),
         call_frontier=get_frontier(state.derived, [item for item in specs if item.call], watermark),
         derived_stall_reason=progress.derived_stall_reason if progress else None,
+        derived_warning=_describe_derived_lag(state),
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),
@@ -214,6 +216,29 @@ def _build_chain_status(
         portal_warning=progress.portal.warning if progress and progress.portal else None,
         views=_describe_views(chain, snapshot.definition) if snapshot else [],
     )
+
+
+def _describe_derived_lag(state: ChainState) -> str | None:
+    """Name the timelines that are far below the watermark, and those that a config switch waits for."""
+    active, pending = state.query_definition, state.pending_query_definition
+    if active is None or (watermark := state.get_watermark(active)) is None:
+        return None
+    subjects = [(active, "so reads of later blocks wait or are refused")]
+    if pending is not None and (state.get_watermark(pending) or 0) >= watermark - MAX_LIVE_LAG_BLOCKS:
+        subjects.append((pending, "which the switch to the new config may wait for"))
+    sentences = []
+    for definition, effect in subjects:
+        frontiers = {
+            spec.label: get_frontier(state.derived, [spec], watermark) or 0
+            for spec in list_timeline_specs(definition)
+        }
+        lagging = [
+            f"{label} after block {block}"
+            for label, block in frontiers.items()
+            if watermark - block > MAX_LIVE_LAG_BLOCKS
+        ]
+        sentences += [f"not fetched yet: {', '.join(lagging)}, {effect}"] if lagging else []
+    return "; ".join(sentences) or None
 
 
 def _describe_views(chain: Chain, definition: ChainDefinition) -> list[models.ViewStatus]:

@@ -36,7 +36,8 @@ def format_state(status: dict[str, Any]) -> str:
     if status["state"] != "backfilling":
         return str(status["state"])
     is_config_change = status["config_version"] and status["pending_config_version"]
-    text = f"backfilling {status['saved_fraction']:.1%}{' of the new config' if is_config_change else ''}"
+    fraction = min(status["saved_fraction"], 0.999)
+    text = f"backfilling {fraction:.1%}{' of the new config' if is_config_change else ''}"
     if status["events_per_second"]:
         text += f", {format_count(status['events_per_second'])} events/s"
     if status["estimated_seconds_left"]:
@@ -74,7 +75,8 @@ def show_status(
         if status["last_error"]:
             _print_line(f"  last error: {status['last_error']}")
         warnings = [
-            status.get(f"{name}_warning") for name in ("finality", "assurance", "verification", "portal")
+            status.get(f"{name}_warning")
+            for name in ("finality", "assurance", "verification", "portal", "derived")
         ]
         for warning in filter(None, [*warnings, *status.get("source_warnings", ())]):
             _print_line(f"  warning: {warning}")

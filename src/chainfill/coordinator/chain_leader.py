@@ -415,12 +415,13 @@ class ChainLeader:
         progress, verification = self.progress.get_progress(), self.verification.get_progress()
         for endpoint, block_number in zip(progress.endpoints, verification.checked_blocks, strict=True):
             endpoint["checked_block"] = block_number
+        derived_wait_reason = self._add_rate_remedy(self.derived.describe_waiting_timelines())
         portal = self.portal.get_progress(len(self.scheduler.list_portal_leases()))
         return replace(
             progress,
             verification=verification,
             portal=portal,
-            derived_stall_reason=self.derived.get_stall_reason(),
+            derived_stall_reason=self.derived.get_stall_reason() or derived_wait_reason,
             task_failure=self.optional_tasks.get_last_failure(),
         )
 
@@ -512,7 +513,7 @@ class ChainLeader:
             or self.committer.get_stall_reason()
             or self.scheduler.repairs.get_stall_reason()
         )
-        watermark_reason = self._describe_watermark_stall()
+        watermark_reason = self._add_rate_remedy(self._watermark_monitor.describe_stall(time.monotonic()))
         if not self._is_finished():
             stall_reason = (
                 stall_reason
@@ -532,10 +533,8 @@ class ChainLeader:
             operations.append(SetStallReason(stall_reason))
         return operations
 
-    def _describe_watermark_stall(self) -> str | None:
-        if (reason := self._watermark_monitor.describe_stall(time.monotonic())) is None:
-            return None
-        if self._permits.has_spare_rate(self.name):
+    def _add_rate_remedy(self, reason: str | None) -> str | None:
+        if reason is None or self._permits.has_spare_rate(self.name):
             return reason
         return f"{reason}. The rate limit is used up: raise it, or add another endpoint to rpc_urls"
 

@@ -137,20 +137,26 @@ export function markStateUnknown(card) {
   Object.assign(card.querySelector(".state"), { textContent: "unknown", className: "state unknown" });
 }
 
+/** Some reads are refused although the events are complete. */
+export function hasIncompleteTables(status) {
+  return Boolean(status.derived_stall_reason || status.derived_warning) || status.views.some(({ error }) => error);
+}
+
 export function updateChainCard(card, status, activity, leader) {
   card.querySelector("h2").textContent = status.chain;
   const isIncomplete = status.state === "backfilling" || (status.state === "stalled" && status.saved_fraction < 1);
-  const percent = isIncomplete ? ` ${formatPercent(status.saved_fraction)}` : "";
-  Object.assign(card.querySelector(".state"), { textContent: status.state + percent, className: `state ${status.state}` });
+  const percent = isIncomplete ? ` ${formatPercent(Math.min(status.saved_fraction, 0.999))}` : "";
+  const viewErrors = status.views.filter(({ error }) => error).map(({ name, error }) => `View ${name}: ${error}`);
+  const stateClass = status.state !== "stalled" && hasIncompleteTables(status) ? "incomplete" : status.state;
+  Object.assign(card.querySelector(".state"), { textContent: status.state + percent, className: `state ${stateClass}` });
   const isChanging = status.config_version && status.pending_config_version;
   card.querySelector(".identity").textContent =
     `chain id ${status.chain_id}, replication factor ${status.replication_factor}` +
     (leader ? `, leader ${leader.node}` : "") +
     (isChanging ? ", backfilling a config change" : "") +
     (status.assurance_warning ? `. ${status.assurance_warning}` : "");
-  const warnings = [status.finality_warning, status.verification_warning, status.portal_warning, status.derived_stall_reason, status.config_warning, ...status.source_warnings];
-  const viewErrors = status.views.filter(({ error }) => error).map(({ name, error }) => `View ${name}: ${error}`);
-  const problem = status.stall_reason ?? [...warnings, ...viewErrors].filter(Boolean).join("\n");
+  const warnings = ["finality", "verification", "portal", "derived", "config"].map((name) => status[`${name}_warning`]);
+  const problem = [status.stall_reason, status.derived_stall_reason, ...viewErrors, ...warnings, ...status.source_warnings].filter(Boolean).join("\n");
   Object.assign(card.querySelector(".alert"), { textContent: problem, hidden: !problem });
   showLastError(card, status);
   updateChildren(card.querySelector(".figures"), createFigures(status));

@@ -1,4 +1,4 @@
-import { createChainCard, markStateUnknown, refreshSources, updateChainCard } from "./chain_card.js";
+import { createChainCard, hasIncompleteTables, markStateUnknown, refreshSources, updateChainCard } from "./chain_card.js";
 import { ApiError, createElement, fetchJson, formatQuantity, formatTime, sleep, updateChildren } from "./common.js";
 import { isQueryStarting, showQueryBox } from "./query_box.js";
 
@@ -36,6 +36,8 @@ function showCluster(cluster, chains) {
   const items = [createElement("li", leader ? leaderText : "no leader", leader ? "" : "failed")];
   const stalledChains = chains.filter(({ state }) => state === "stalled").map(({ chain }) => chain);
   if (stalledChains.length) items.push(createElement("li", `stalled: ${formatNames(stalledChains)}`, "failed"));
+  const incompleteChains = chains.filter(hasIncompleteTables).map(({ chain }) => chain);
+  if (incompleteChains.length) items.push(createElement("li", `incomplete tables: ${formatNames(incompleteChains)}`, "incomplete"));
   if (leader) items.push(...createWorkerItems(Object.entries(cluster.worker_counts).sort()));
   const lostNodes = Object.entries(cluster.lost_worker_nodes).map(([node, time]) => `${node} since ${formatTime(time)}`);
   if (lostNodes.length) items.push(createElement("li", `no workers on ${formatNames(lostNodes.sort())}`, "failed"));

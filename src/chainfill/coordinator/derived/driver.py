@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any
@@ -11,6 +12,7 @@ from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.derived.activation import would_lower_frontier
 from chainfill.coordinator.derived.refetching import RefetchJob
 from chainfill.coordinator.derived.runner import MAX_RETRY_SECONDS, Ranges, RunnerContext, TimelineRunner
+from chainfill.coordinator.progress.watermark_monitor import PROGRESS_TIMEOUT_SECONDS
 from chainfill.ingest.derived import RowFetcher
 from chainfill.metastore.coverage import BlockSet, limit_ranges
 from chainfill.metastore.derived import TimelineSpec, list_timeline_specs
@@ -93,6 +95,17 @@ class DerivedDriver:
     def get_stall_reason(self) -> str | None:
         reasons = [runner.get_stall_reason() for runner, _ in self._runners.values()]
         return ". ".join(filter(None, [*reasons, *list(self._damage_reasons.values())[:1]])) or None
+
+    def describe_waiting_timelines(self) -> str | None:
+        """The last resort of `get_stall_reason`. Call it at least once a second."""
+        now = time.monotonic()
+        labels = {
+            runner.spec.label
+            for runner, _ in self._runners.values()
+            if runner.measure_wait_seconds(now) > PROGRESS_TIMEOUT_SECONDS
+        }
+        symptom = f"the frontier has not advanced for over {PROGRESS_TIMEOUT_SECONDS:.0f} s"
+        return f"{', '.join(sorted(labels))}: {symptom}" if labels else None
 
     def allows_activation(self) -> bool:
         """The switch waits for the timelines that replace active ones, unless they are stalled."""

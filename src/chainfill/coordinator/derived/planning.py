@@ -1,10 +1,14 @@
 """The decisions of a timeline's runner. No I/O and no clock."""
 
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from operator import itemgetter
 
 from chainfill.metastore.manifest import DerivedPage
 
+HEAD_BLOCK_COUNT = 1024
+"""No block that is farther from the head counts as new."""
 PAGE_ROW_COUNT = 16_384
 """A page with this many rows is not merged again."""
 MIN_MERGED_PAGE_COUNT = 16
@@ -13,6 +17,21 @@ FIRST_STEP_LOG_COUNT = 64
 MAX_STEP_LOG_COUNT = 32_768
 STEP_SECONDS = 1.0
 """A step is committed whole, so this bounds what a failure costs, and how long a query waits behind it."""
+
+
+def find_history_end(
+    ranges: Sequence[tuple[int, int]], base_block: int, watermark: int, head_block: int
+) -> int:
+    """Return the block above which those of a timeline with `ranges` are *new*, and precede the backfill.
+
+    Most endpoints soon drop their state. So a timeline that has followed the head keeps that precedence
+    below the base, which fast finality raises within seconds.
+    """
+    min_block = max(head_block, watermark) - HEAD_BLOCK_COUNT
+    index = bisect_left(ranges, min_block, key=itemgetter(1))
+    return max(
+        min([base_block, *(last for _, last in ranges[index : index + 1])]), watermark - HEAD_BLOCK_COUNT
+    )
 
 
 class StepSizer:

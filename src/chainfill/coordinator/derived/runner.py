@@ -12,7 +12,11 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from chainfill.coordinator.derived.planning import StepSizer, choose_merge
+from chainfill.coordinator.derived.planning import (
+    StepSizer,
+    choose_merge,
+    find_history_end,
+)
 from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
 from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher, RowOrigin
 from chainfill.metastore.chain_state import ChainState
@@ -46,8 +50,9 @@ logger = logging.getLogger(__name__)
 
 Ranges = Sequence[tuple[int, int]]
 
-HEAD_BLOCK_COUNT = 1024
-"""The blocks this close to the watermark, and above the base, come before the backfill."""
+RESUMED_BLOCK_COUNT = 16
+"""Above a new block that fails, the timeline goes on this far below the watermark."""
+MAX_FAILURE_COUNT = 64
 HISTORY_STEP_COUNT = 3
 """They overlap, so that the slowest call of one does not leave the rate unused."""
 MAX_STEP_RANGE_COUNT = 256
@@ -109,11 +114,23 @@ class TimelineRunner:
         self._request_deadline = 0.0
         self._failures: dict[int, str] = {}
         """By the first block of the failed step."""
+        self._head_start = 0
+        """It rises above a new block that fails, whose state may be gone. Later ones must not wait for it."""
+        self._awaited_block: tuple[int | None, float] = None, 0.0
+        """With the time since which it is the first missing one."""
 
     def get_stall_reason(self) -> str | None:
         timeline = self._get_timeline()
         self._failures = {key: text for key, text in self._failures.items() if timeline.list_gaps(key, key)}
         return f"{self.spec.label}: {self._failures[min(self._failures)]}" if self._failures else None
+
+    def measure_wait_seconds(self, now: float) -> float:
+        """Return for how long the frontier has waited for one block, other than behind the backfill."""
+        gaps = self._get_timeline().list_gaps(self.spec.start_block, self._get_watermark() or -1)
+        awaited_block = gaps[0][0] if gaps and not self._context.has_backlog() else None
+        if awaited_block is None or awaited_block != self._awaited_block[0]:
+            self._awaited_block = awaited_block, now
+        return now - self._awaited_block[1]
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -122,6 +139,7 @@ class TimelineRunner:
                 tasks.create_task(self._repeat_steps(self._choose_ordered_blocks))
             else:
                 tasks.create_task(self._repeat_steps(self._choose_head_blocks))
+                tasks.create_task(self._repeat_steps(self._choose_skipped_blocks))
                 for _ in range(HISTORY_STEP_COUNT):
                     tasks.create_task(self._repeat_steps(self._choose_history_blocks))
 
@@ -195,11 +213,18 @@ class TimelineRunner:
         ]
 
     def _get_history_end(self) -> int:
-        return max(self._state.backfill_end_block or 0, (self._get_watermark() or 0) - HEAD_BLOCK_COUNT)
+        state = self._state
+        head_block = state.head_report.head_block if state.head_report else 0
+        ranges, watermark = self._get_timeline().ranges, self._get_watermark() or 0
+        return find_history_end(ranges, state.backfill_end_block or 0, watermark, head_block)
 
     def _choose_head_blocks(self) -> tuple[Ranges, int]:
-        first_block = self._get_history_end() + 1
-        return self._list_open_blocks([(first_block, first_block + HEAD_BLOCK_COUNT)]), 0
+        self._head_start = min(self._head_start, (self._get_watermark() or 0) + 1)
+        return self._list_open_blocks([(max(self._get_history_end() + 1, self._head_start), MAX_BLOCK)]), 0
+
+    def _choose_skipped_blocks(self) -> tuple[Ranges, int]:
+        first_block, last_block = self._get_history_end() + 1, self._head_start - 1
+        return self._list_open_blocks([(first_block, last_block)]) if first_block <= last_block else [], 0
 
     def _choose_history_blocks(self) -> tuple[Ranges, int]:
         """Despite their priority, waiting calls would make the backfill treat the rate as exhausted."""
@@ -231,7 +256,15 @@ class TimelineRunner:
                         self._claim_blocks(step.ranges)
                 if step is None or await self._run_step(step, priority):
                     failure_count = 0
+                    if step is not None and priority:
+                        self._forget_later_failures(step)
             await wait_before_retry(failure_count)
+
+    def _forget_later_failures(self, step: _Step) -> None:
+        """The history's steps go lowest first, so they have not tried those blocks since."""
+        blocks = range(step.ranges[-1][1] + 1, self._get_history_end() + 1)
+        if not self._get_timeline().list_gaps(self.spec.start_block, step.ranges[0][0] - 1):
+            self._failures = {key: text for key, text in self._failures.items() if key not in blocks}
 
     async def _plan_requested_step(self, requested: BlockSet) -> _Step | None:
         """One range replaces the single blocks if it has at most twice as many blocks with logs."""
@@ -425,6 +458,7 @@ class TimelineRunner:
         """End the block at a failure, which stalls only this timeline. The yielded list gets its message."""
         errors: list[str] = []
         is_stored = not self._get_timeline().list_gaps(first_block, first_block)
+        history_end = self._get_history_end()
         try:
             yield errors
         except (RpcError, ObjectStoreError, QueryError) as error:
@@ -436,6 +470,12 @@ class TimelineRunner:
                         "Cannot fetch %s from block %d on: %s", self.spec.label, first_block, error
                     )
                 self._failures[first_block] = str(error)
+                if first_block >= max(self._head_start, history_end + 1):
+                    self._head_start = (
+                        max(first_block, (self._get_watermark() or 0) - RESUMED_BLOCK_COUNT) + 1
+                    )
+                if len(self._failures) > MAX_FAILURE_COUNT:
+                    del self._failures[max(self._failures)]
             if isinstance(error, MissingObjectError | CorruptObjectError):
                 await self._context.report_damage(error.key)
 

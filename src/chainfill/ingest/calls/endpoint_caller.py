@@ -32,7 +32,7 @@ from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.execution_errors import ExecutionError, describe_revert, is_revert_data
-from chainfill.rpc.failures import Failure
+from chainfill.rpc.failures import Failure, classify_error
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.request_context import RequestContext, redact_secrets
 
@@ -61,7 +61,7 @@ class EndpointCaller:
         self._support = BlockSupport(selector, uses_latest)
         self._lock = asyncio.Lock()
         self._has_answered_hash = False
-        self._head_time = self._hash_retry_time = -math.inf
+        self._head_time = self._hash_retry_time = self._suspicion_end_time = -math.inf
         self._head: tuple[Anchor, bytes] | None = None
         """A block of the stored branch, and the hash of a head that the endpoint has shown with it."""
 
@@ -70,9 +70,14 @@ class EndpointCaller:
         return self._support.ignores_hash or time.monotonic() < self._hash_retry_time
 
     @property
+    def _suspects_rate_limit(self) -> bool:
+        """A header at the end of each batch then shows whether such errors are the endpoint's own."""
+        return time.monotonic() < self._suspicion_end_time
+
+    @property
     def extra_call_count(self) -> int:
         """A batch needs room for its header and its block probe."""
-        return self.uses_numbers + (self._support.probe_offset is not None)
+        return (self.uses_numbers or self._suspects_rate_limit) + (self._support.probe_offset is not None)
 
     async def send_batch(
         self,
@@ -123,10 +128,16 @@ class EndpointCaller:
             calls += (witness.build_call(block) for witness in witnesses.get(request, ()))
         has_probe, uses_numbers = self._support.probe_offset is not None, isinstance(blocks[0], str)
         anchor = Anchor(requests[-1].block_number, requests[-1].block_hash)
-        calls += [build_probe_call(blocks[0])] * has_probe + [anchor.build_call()] * uses_numbers
+        has_header = uses_numbers or self._suspects_rate_limit
+        calls += [build_probe_call(blocks[0])] * has_probe + [anchor.build_call()] * has_header
         results = await context.send(calls, timeout)
+        if any(map(_names_rate_limit, results)):
+            self._suspicion_end_time = time.monotonic() + PROBE_LIFETIME_SECONDS
+        if has_header:
+            _recognize_refusals(results, context)
+            header = results.pop()
         if uses_numbers:
-            _check_anchor(anchor, results.pop(), context.limits)
+            _check_anchor(anchor, header, context.limits)
             self._record_number_results(results)
         else:
             self._record_hash_results(results)
@@ -177,6 +188,26 @@ def _select_requests(
         if (call_count := call_count - 1 - len(witnesses.get(request, ()))) < 0:
             return requests[: max(1, index)]
     return requests
+
+
+def _names_rate_limit(result: CallResult) -> bool:
+    """By its text alone, which a contract may have chosen."""
+    failure = result.failure
+    return (
+        failure is not None
+        and failure.outcome is Outcome.UNKNOWN_ERROR
+        and classify_error(failure.message).outcome is Outcome.RATE_LIMITED
+    )
+
+
+def _recognize_refusals(results: list[CallResult], context: RequestContext) -> None:
+    """The last call is one for a header. If it is refused for the rate, so are those with an equal error."""
+    if (refusal := results[-1].failure) is not None and refusal.outcome is Outcome.RATE_LIMITED:
+        for index, item in enumerate(results):
+            if item.failure is not None and item.failure.signature == refusal.signature:
+                context.report.refused_count += item.failure.outcome is not Outcome.RATE_LIMITED
+                results[index] = results[-1]
+        context.record_failure(refusal)
 
 
 def _check_anchor(anchor: Anchor, result: CallResult, limits: EndpointLimits) -> None:

@@ -172,8 +172,8 @@ class _Execution:
         request.priority, request.method, request.purpose = self._priority, "eth_call", CallPurpose.CALLS
         return await self._client.open_exchange(request)
 
-    def _select_endpoint(self, endpoint_index: int) -> EndpointClient:
-        client = self._client.select_endpoint(endpoint_index, self._priority)
+    def _select_endpoint(self, endpoint_index: int, priority: int) -> EndpointClient:
+        client = self._client.select_endpoint(endpoint_index, priority)
         client.purpose = CallPurpose.CALLS
         return client
 
@@ -186,7 +186,8 @@ class _Execution:
     ) -> list[Answer]:
         timeout = min(2 * context.limits.hedge_delay * 2**failure_count, MAX_TIMEOUT_SECONDS)
         anchor = Anchor(self._requests[-1].block_number, self._requests[-1].block_hash)
-        client, report = self._select_endpoint(context.permit.endpoint_index), context.report
+        # The probes hold a lock, for which the batches of new blocks wait too.
+        client, report = self._select_endpoint(context.permit.endpoint_index, 0), context.report
         caller = self._executor.callers[context.endpoint.url]
         answers = await caller.send_batch(context, client, requests, anchor, timeout, witnesses)
         if is_answered := any(not isinstance(answer, Failure) for answer in answers):
@@ -228,7 +229,7 @@ class _Execution:
             )
             for number, endpoint in enumerate(endpoints)
         ]
-        client = self._select_endpoint(first_endpoint_index)
+        client = self._select_endpoint(first_endpoint_index, self._priority)
         all_answers = await collect_answers(routes, client, requests, self._requests)
         for index in indexes:
             answers = all_answers[self._requests[index]]

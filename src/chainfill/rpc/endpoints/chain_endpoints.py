@@ -29,6 +29,7 @@ class QueueKey(NamedTuple):
     is_pinned: bool
     is_log_query: bool
     is_background: bool
+    is_new_derived_data: bool = False
 
 
 class SavedEndpoint(msgspec.Struct):
@@ -57,6 +58,8 @@ class ChainEndpoints:
     """Heaps of (rank, ticket). Cancelled tickets are dropped when they surface."""
     backfill_count: int = 0
     limits_epoch: int = 0
+    derived_grant_count: int = 0
+    """For the derived data of new blocks, since the last grant for other work than the head."""
     grant_time: float = -math.inf
     paced_time: float = -math.inf
     """The end of the last backfill grant that the rate held back."""

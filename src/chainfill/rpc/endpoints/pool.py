@@ -56,6 +56,9 @@ STALL_MEMORY_SECONDS = 30.0
 STALE_HEAD_BLOCKS = 64
 PACING_MEMORY_SECONDS = 0.4
 MIN_SPARE_SHARE = 0.12
+MAX_CONSECUTIVE_DERIVED_GRANTS = 7
+"""The derived data of new blocks may need more than the whole rate, and would starve all other work."""
+_DERIVED_PURPOSES = CallPurpose.CALLS, CallPurpose.TRANSACTIONS
 PREFETCH_SECONDS = 0.01
 """The permits prefetched with one take at most this much of the rate, so the slow start keeps its pace."""
 
@@ -87,13 +90,15 @@ def _rank_queues(chains: Iterable[ChainEndpoints]) -> list[tuple[ChainEndpoints,
     """Return the queues that have a request, the most urgent first."""
     ranks = []
     for chain in chains:
+        # The chain's other work then takes the turn of its derived data.
+        is_yielding = chain.derived_grant_count >= MAX_CONSECUTIVE_DERIVED_GRANTS
         for key, queue in chain.queues.items():
             while queue and queue[0][1] not in chain.requests:
                 heapq.heappop(queue)
             if queue:
-                ranks.append(
-                    ((not key.is_head, key.is_background, chain.grant_time, queue[0][0]), chain, key)
-                )
+                turn = not key.is_head, key.is_background and not is_yielding, chain.grant_time
+                order = is_yielding and key.is_new_derived_data, key.is_background, queue[0][0]
+                ranks.append(((*turn, *order), chain, key))
     return [(chain, key) for _, chain, key in sorted(ranks, key=itemgetter(0))]
 
 
@@ -421,7 +426,8 @@ class EndpointPool:
             request.priority == HEAD_PRIORITY,
             request.endpoint_index is not None,
             request.is_log_query,
-            request.is_background,
+            request.is_background or (request.priority == MAX_BLOCK and request.purpose in _DERIVED_PURPOSES),
+            request.priority == 0 and request.purpose in _DERIVED_PURPOSES,
         )
         heapq.heappush(chain.queues.setdefault(key, []), (_get_rank(chain, request), ticket))
 
@@ -530,6 +536,7 @@ class EndpointPool:
             chain.log_timeouts.record_grant(ticket, state.endpoint.label, now)
         if not key.is_head:
             chain.grant_time = now
+            chain.derived_grant_count = (chain.derived_grant_count + 1) * key.is_new_derived_data
             if grant.was_paced and not key.is_background:
                 chain.paced_time = state.limiter.get_ready_time(is_head=False)
             if key.is_pinned and state.probe_id:
