@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from chainfill.coordinator.committer import Committer
-from chainfill.coordinator.derived import planning, runner
+from chainfill.coordinator.derived import page_store, planning
 from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
@@ -266,7 +266,9 @@ class YearChain:
     async def _save_page(self, first_block, last_block, row_count):
         state, size = self.state, row_count * TRANSACTION_BYTES
         pages = get_timeline(state.derived, self.timeline_spec).pages
-        may_inline = sum(isinstance(page.blob, InlineBlob) for page in pages) < runner.MAX_INLINE_PAGE_COUNT
+        may_inline = (
+            sum(isinstance(page.blob, InlineBlob) for page in pages) < page_store.MAX_INLINE_PAGE_COUNT
+        )
         max_bytes = derived_pages.MAX_INLINE_BYTES * may_inline
         blob = await self._save_blob(create_id(), "derived", size, size, max_bytes)
         page = manifest.DerivedPage(first_block, last_block, blob, row_count)

@@ -4,13 +4,22 @@ import asyncio
 import re
 from dataclasses import replace
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
-from chainfill.coordinator.derived import driver, refetching, runner
+from chainfill.coordinator.derived import driver, planning, refetching, runner
 from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.derived import get_frontier, get_timeline, list_timeline_specs
-from chainfill.metastore.manifest import BlockId, ChangeReason, RecordKind, RemoveRecords, Rollback
+from chainfill.metastore.derived import DerivedTimeline, get_frontier, get_timeline, list_timeline_specs
+from chainfill.metastore.manifest import (
+    BlockId,
+    ChangeReason,
+    DerivedPage,
+    RecordKind,
+    RemoveRecords,
+    Rollback,
+    TimelineIdentity,
+)
 from chainfill.metastore.operations import (
     ChildSetChange,
     DiscardDerivedRows,
@@ -25,6 +34,7 @@ from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import find_unused_fingerprints
 from chainfill.model.abi import parse_signature
 from chainfill.storage import derived_pages
+from chainfill.storage.derived_pages import DerivedReader
 from tests.coordinator.derived_harness import CONTRACTS, PAID, PINGED, Leader, build_definition
 from tests.harness.known_issues import check_expected, mark_known_issue
 
@@ -457,3 +467,35 @@ async def test_ordered_table_that_returns_after_a_repair_of_its_unused_rows_is_e
     await leader.apply_definition(definition)
 
     await leader.check_rows()
+
+
+async def test_pages_of_long_results_are_limited_in_bytes(leader, monkeypatch):
+    monkeypatch.setattr(planning, "PAGE_ROW_COUNT", 64)
+    get_output = leader.provider.get_output
+    monkeypatch.setattr(leader.provider, "get_output", lambda *arguments: get_output(*arguments) * 256)
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    for _ in range(40):
+        await leader.mine_blocks(1)
+        await leader.check_rows()
+    spec = list_timeline_specs(leader.state.query_definition)[2]
+    merges = leader.driver._runners[spec.key][0]._pages.merges
+    await leader.wait_until(lambda: not merges.choose_pages(get_timeline(leader.state.derived, spec)))
+
+    tables = await DerivedReader(leader.blobs).read_pages(get_timeline(leader.state.derived, spec).pages)
+
+    assert sum(table.nbytes for table in tables) > 10 * 64 * planning.ROW_BYTES
+    assert max(table.nbytes for table in tables) <= 2.1 * 64 * planning.ROW_BYTES
+    await leader.check_rows()
+
+
+def test_search_for_a_merge_visits_only_the_pages_near_new_ones(monkeypatch):
+    pages = tuple(DerivedPage(number, number, None, planning.PAGE_ROW_COUNT) for number in range(10_000))
+    small_pages = tuple(DerivedPage(number, number, None, 1) for number in range(10_000, 10_016))
+    search, identity = planning.MergeSearch(), TimelineIdentity(frozenset())
+    assert not search.choose_pages(DerivedTimeline(identity, pages))
+    monkeypatch.setattr(planning, "choose_merge", choose_merge := Mock(wraps=planning.choose_merge))
+
+    search.record_pages(10_000)
+
+    assert search.choose_pages(DerivedTimeline(identity, pages + small_pages)) == small_pages
+    assert len(choose_merge.call_args.args[0]) < 300

@@ -2,15 +2,24 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import pairwise
 from operator import itemgetter
 
+import pyarrow as pa
+from msgspec.structs import replace
+
+from chainfill.metastore.derived import DerivedTimeline
 from chainfill.metastore.manifest import DerivedPage
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.storage.derived_pages import slice_rows
 
 HEAD_BLOCK_COUNT = 1024
 """No block that is farther from the head counts as new."""
 PAGE_ROW_COUNT = 16_384
 """A page with this many rows is not merged again."""
+ROW_BYTES = 512
+"""Longer rows count as several, which keeps a page within about 16 MiB of memory."""
 MIN_MERGED_PAGE_COUNT = 16
 MAX_MERGED_PAGE_COUNT = 256
 FIRST_STEP_LOG_COUNT = 64
@@ -59,6 +68,66 @@ class StepSizer:
     def record_failure(self, log_count: int) -> None:
         """The steps shrink until the blocks before the failing one are committed."""
         self.log_count = max(1, min(self.log_count, log_count) // 4)
+
+
+class MergeSearch:
+    """Visits only the pages near new ones, so that a block's cost does not grow with the history."""
+
+    def __init__(self) -> None:
+        self._first_block = 0
+        """No merge begins far below it."""
+        self._revision = -1
+        self._byte_counts: dict[tuple[int, int], int] = {}
+        """By blocks, the decoded size of the pages that were read and have long rows."""
+
+    def record_pages(self, first_block: int) -> None:
+        self._first_block = min(self._first_block, first_block)
+
+    def record_size(self, page: DerivedPage, byte_count: int) -> bool:
+        """Return whether that changes the choice."""
+        if is_larger := byte_count // ROW_BYTES > self._weigh_page(page).row_count:
+            self._byte_counts[page.first_block, page.last_block] = byte_count
+        return is_larger
+
+    def choose_pages(self, timeline: DerivedTimeline) -> Sequence[DerivedPage]:
+        if timeline.revision != self._revision:
+            self._first_block, self._revision = 0, timeline.revision
+        if (start := timeline.find_pages(self._first_block, MAX_BLOCK).start) == len(timeline.pages):
+            return ()
+        pages = timeline.pages[max(0, start - MAX_MERGED_PAGE_COUNT) :]
+        if not (run := choose_merge(list(map(self._weigh_page, pages)) if self._byte_counts else pages)):
+            self._first_block = MAX_BLOCK
+            return ()
+        self._first_block = run[0].first_block
+        return timeline.get_pages(run[0].first_block, run[-1].last_block)
+
+    def forget_pages(self, pages: Sequence[DerivedPage]) -> None:
+        for page in pages:
+            self._byte_counts.pop((page.first_block, page.last_block), None)
+
+    def _weigh_page(self, page: DerivedPage) -> DerivedPage:
+        row_count = self._byte_counts.get((page.first_block, page.last_block), 0) // ROW_BYTES
+        return replace(page, row_count=row_count) if row_count > page.row_count else page
+
+
+def split_rows(
+    ranges: Sequence[tuple[int, int]], rows: pa.Table | None
+) -> Iterator[tuple[Sequence[tuple[int, int]], pa.Table | None]]:
+    """Divide `rows` of the ascending `ranges` between blocks, into parts that just fill a page with bytes."""
+    max_bytes = PAGE_ROW_COUNT * ROW_BYTES
+    while rows is not None and rows.nbytes > 2 * max_bytes:
+        index = bisect_left(range(len(rows)), max_bytes, key=partial(_count_bytes, rows))
+        numbers = rows["block_number"].to_numpy()
+        if (end := int(numbers[index])) == numbers[-1]:
+            break
+        yield [(first, min(last, end)) for first, last in ranges if first <= end], slice_rows(rows, 0, end)
+        ranges = [(max(first, end + 1), last) for first, last in ranges if last > end]
+        rows = slice_rows(rows, end + 1, MAX_BLOCK - 1)
+    yield ranges, rows
+
+
+def _count_bytes(rows: pa.Table, last_index: int) -> int:
+    return int(rows.slice(0, last_index + 1).nbytes)
 
 
 def choose_merge(pages: Sequence[DerivedPage]) -> Sequence[DerivedPage]:

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from chainfill.coordinator.derived.page_store import PageStore
 from chainfill.coordinator.derived.planning import (
     StepSizer,
-    choose_merge,
     find_history_end,
 )
 from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
@@ -31,8 +31,7 @@ from chainfill.metastore.derived import (
     list_timeline_specs,
 )
 from chainfill.metastore.derived_retention import compute_shared_source_mask
-from chainfill.metastore.manifest import Change, InlineBlob
-from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.manifest import Change
 from chainfill.metastore.operations import AppendDerivedRows
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
@@ -43,8 +42,7 @@ from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
-from chainfill.storage.derived_pages import DerivedReader, remove_checksums, write_pages
-from chainfill.storage.record_builder import create_id
+from chainfill.storage.derived_pages import DerivedReader, remove_checksums
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +56,6 @@ HISTORY_STEP_COUNT = 3
 MAX_STEP_RANGE_COUNT = 256
 MAX_TIMELINE_RANGE_COUNT = 8192
 """Beyond it, a request also gets the blocks between those that it names, which bounds the metadata."""
-MAX_INLINE_PAGE_COUNT = 64
 REQUEST_SECONDS = 3.0
 """How long a request starts further steps. A query that still waits has repeated it by then."""
 MAX_STEP_SECONDS = 15.0
@@ -114,6 +111,7 @@ class TimelineRunner:
         self._request_deadline = 0.0
         self._failures: dict[int, str] = {}
         """By the first block of the failed step."""
+        self._pages = PageStore(context.state, spec, context.blobs, context.reader)
         self._head_start = 0
         """It rises above a new block that fails, whose state may be gone. Later ones must not wait for it."""
         self._awaited_block: tuple[int | None, float] = None, 0.0
@@ -411,14 +409,15 @@ class TimelineRunner:
         return None
 
     async def _commit_rows(self, step: _Step, rows: pa.Table | None, are_changed: bool = False) -> bool:
-        objects = self._state.objects
-        key = build_object_key(objects.namespace, objects.generation, create_id(), "derived")
-        inline_count = sum(isinstance(page.blob, InlineBlob) for page in self._get_timeline().pages)
-        may_inline = inline_count < MAX_INLINE_PAGE_COUNT
-        pages = await write_pages(self._context.blobs, key, step.ranges, rows, may_inline)
-        return await self._context.commit_rows(
-            AppendDerivedRows(self.spec, pages, step.snapshot.feed_position, step.fetch_epoch, are_changed)
-        )
+        pages = await self._pages.write_rows(step.ranges, rows)
+        try:
+            return await self._context.commit_rows(
+                AppendDerivedRows(
+                    self.spec, pages, step.snapshot.feed_position, step.fetch_epoch, are_changed
+                )
+            )
+        finally:
+            self._pages.merges.record_pages(step.ranges[0][0])
 
     async def _replace_rows(self, step: _Step, is_damaged: bool) -> bool:
         rows = await self._fetch_rows(step, self._get_urgent_priority(), may_reuse=is_damaged)
@@ -440,7 +439,7 @@ class TimelineRunner:
 
     async def _merge_pages(self) -> None:
         while True:
-            definition, pages = self._find_definition(), choose_merge(self._get_timeline().pages)
+            definition, pages = self._find_definition(), self._pages.merges.choose_pages(self._get_timeline())
             if definition is not None and pages:
                 snapshot, blocks = (
                     self._state.get_snapshot(definition),
@@ -448,8 +447,10 @@ class TimelineRunner:
                 )
                 step = _Step(snapshot, self._state.fetch_epoch, [blocks], LogBatch.empty())
                 async with self._guard_step(blocks[0]):
-                    tables = await self._context.reader.read_pages(pages, includes_checksums=True)
+                    if (tables := await self._pages.read_merged_pages(pages)) is None:
+                        continue
                     if await self._commit_rows(step, pa.concat_tables(tables) if tables else None):
+                        self._pages.record_merge(pages)
                         continue
             await asyncio.sleep(MERGE_INTERVAL_SECONDS)
 

@@ -25,6 +25,7 @@ CallFunction = Callable[[CallDefinition, Sequence[CallRequest], int], AsyncGener
 """See `CallExecutor.execute_calls`."""
 
 COMMIT_INTERVAL_SECONDS = 1.0
+MAX_UNCOMMITTED_BYTES = 8 << 20
 LAST_PRECOMPILE = 0x11
 """Anyone can name one as a token. They have no functions, and each node words their errors differently."""
 PRECOMPILE_ERROR = ExecutionError("the address is a precompile")
@@ -46,15 +47,17 @@ class CallFetcher:
             ((item.block_number, item.key), PRECOMPILE_ERROR) for item in filter(is_precompile_call, calls)
         )
         missing = [item for item in calls if (item.block_number, item.key) not in outputs]
-        answered_count, commit_time = 0, time.monotonic()
+        answered_count, byte_count, commit_time = 0, 0, time.monotonic()
 
         async def commit_answered_blocks() -> None:
-            nonlocal calls, commit_time
+            nonlocal calls, commit_time, byte_count
             if request.commit_prefix is not None:
                 next_block = missing[answered_count].block_number
                 count = bisect_left(calls, next_block, key=attrgetter("block_number"))
                 await request.commit_prefix(next_block - 1, build_rows(calls[:count], outputs))
-                calls, commit_time = calls[count:], time.monotonic()
+                for item in calls[:count]:
+                    outputs.pop((item.block_number, item.key), None)
+                calls, commit_time, byte_count = calls[count:], time.monotonic(), 0
 
         try:
             async with contextlib.aclosing(self._execute_calls(call, missing, request.priority)) as runs:
@@ -65,7 +68,8 @@ class CallFetcher:
                     )
                     answered_count += len(run)
                     is_due = time.monotonic() - commit_time >= COMMIT_INTERVAL_SECONDS
-                    if is_due and answered_count < len(missing):
+                    byte_count += sum(map(len, run))
+                    if (is_due or byte_count >= MAX_UNCOMMITTED_BYTES) and answered_count < len(missing):
                         await commit_answered_blocks()
         except RpcError:
             await commit_answered_blocks()
