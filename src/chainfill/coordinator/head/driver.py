@@ -15,6 +15,7 @@ from chainfill.coordinator.head.ancestor_fetcher import AncestorFetcher
 from chainfill.coordinator.head.appender import BlockAppender
 from chainfill.coordinator.head.endpoint_reader import EndpointReader
 from chainfill.coordinator.head.follower import HeadFollower, get_end_block
+from chainfill.coordinator.head.fork_choice import ForkChoice
 from chainfill.coordinator.head.indexer import BlockIndexer
 from chainfill.coordinator.head.link_planner import HEDGE_SECONDS, LinkPlanner, LinkRound
 from chainfill.coordinator.head.linker import Linker
@@ -28,6 +29,7 @@ from chainfill.coordinator.head.poller import EndpointPoller
 from chainfill.coordinator.head.read_planner import MAX_RETRY_SECONDS, RETRY_SECONDS, WINDOW_READ_COUNT
 from chainfill.coordinator.head.reset_schedule import ResetSchedule
 from chainfill.coordinator.head.shown_heads import HeadSource, Poll
+from chainfill.coordinator.head.stall_monitor import StallMonitor
 from chainfill.coordinator.record_checks.network_guard import NetworkGuard
 from chainfill.coordinator.record_checks.record_verifier import RecordVerifier
 from chainfill.metastore.chain_state import ChainState
@@ -60,10 +62,6 @@ MAX_UNPACED_SECONDS = 0.005
 PAUSE_FACTOR = 4
 MAX_PAUSE_SECONDS = 0.5
 """A longer update is followed by a pause, so that the responses of a conflict share one choice."""
-STALL_SECONDS = 5.0
-LIVE_SILENCE_SECONDS = 10.0
-BACKFILL_SILENCE_SECONDS = 28.0
-"""Without a head for this long the leader names the cause, just before the API servers would guess it."""
 
 
 class HeadDriver:
@@ -128,9 +126,10 @@ class HeadDriver:
         self._group = asyncio.TaskGroup()
         self._resets = ResetSchedule()
         self._has_update, self._has_step, self._has_report = asyncio.Event(), asyncio.Event(), asyncio.Event()
-        self._error: str | None = None
-        """The last one since `_success_time`."""
-        self._success_time = self._report_time = time.monotonic()
+        schedules = [poller.schedule for poller in self._pollers]
+        self._stalls = StallMonitor(state, follower, schedules, time.monotonic())
+        self._linked_block = -1
+        """The highest block to which links from the tip have led, which a reset does not lower."""
         self._entry_time = self._poll_request_time = self._rate_time = -math.inf
         self._update_time = math.inf
         self._has_subscriptions = self._has_finality_warning = False
@@ -158,7 +157,7 @@ class HeadDriver:
         self._has_update.set()
 
     def record_error(self, error: RpcError) -> None:
-        self._error = f"cannot follow the head: {error}"
+        self._stalls.error = f"cannot follow the head: {error}"
 
     def record_recovery(self, source: HeadSource) -> None:
         for poller in self._pollers:
@@ -178,29 +177,11 @@ class HeadDriver:
         return reason if reason and "accept-reorg" in reason else None
 
     def get_stall_reason(self) -> str | None:
-        return self._describe_follower_stall() or self.indexer.rechecker.get_stall_reason()
+        refusal = self._stalls.describe_refusal(time.monotonic())
+        return self._describe_follower_stall() or self.indexer.rechecker.get_stall_reason() or refusal
 
     def _describe_follower_stall(self) -> str | None:
-        follower, now, tip = self._follower, time.monotonic(), self._state.tip
-        is_urgent = follower.is_following or tip is None or follower.choice.reason is not None
-        is_urgent = is_urgent or all(poller.schedule.has_failed for poller in self._pollers)
-        is_failing = now - self._success_time > (STALL_SECONDS if is_urgent else BACKFILL_SILENCE_SECONDS)
-        reason = self.network_guard.get_stall_reason()
-        if is_failing and self._error and (reason is None or "accept-reorg" in self._error):
-            return self._error
-        if reason is None and self._state.first_disputed_block < MAX_BLOCK:
-            cause = follower.choice.reason or "a node has shown other finalized blocks"
-            return f"cannot follow the head: {cause}"
-        seconds, causes = now - self._report_time, []
-        if reason or seconds <= (LIVE_SILENCE_SECONDS if follower.is_following else BACKFILL_SILENCE_SECONDS):
-            return reason
-        for source, schedule in ((poller.source, poller.schedule) for poller in self._pollers):
-            if schedule.pending_count and now - max(schedule.answer_time, schedule.idle_time) > STALL_SECONDS:
-                causes.append(f"the polls of {source.label} do not finish: it or the leader's link is slow")
-            elif (head := source.last_head) and tip is not None and head.header.number < tip.number:
-                heights = f"block {head.header.number}, below the stored block {tip.number}"
-                causes.append(f"the head of {source.label} has fallen to {heights}")
-        return f"no head was reported for {seconds:.0f} s: {'; '.join(causes)}" if causes else None
+        return self._stalls.describe_stall(self.network_guard.get_stall_reason(), time.monotonic())
 
     async def fetch_stored_logs(
         self, definition: ChainDefinition, first_block: int, last_block: int
@@ -300,8 +281,7 @@ class HeadDriver:
         if is_following and not follower.is_following:
             # The first catch-up must know which blocks are finalized, since those need no headers.
             follower.finality.request_check()
-            self._report_time = max(self._report_time, now - STALL_SECONDS)
-            self._success_time = self._success_time if self._error else now
+            self._stalls.record_start_of_following(now)
             for poller in self._pollers if not self._has_subscriptions else ():
                 self._group.create_task(poller.receive_announcements())
             self._has_subscriptions = True
@@ -321,6 +301,7 @@ class HeadDriver:
                 self._start_task(self._link_head(link_round))
                 self._update_time = min(self._update_time, now + HEDGE_SECONDS)
             self._appender.start_reads(now)
+            self._record_link_progress(choice, now)
             candidates = (*choice.line, *choice.forks, *choice.unlinked)
             unchecked = [item.head for item in candidates if follower.needs_chain_id(item)]
         for poller in self._pollers:
@@ -335,7 +316,7 @@ class HeadDriver:
             if poller.is_identified:
                 self.network_guard.set_head_conflict(source.endpoint_index, self._describe_conflict(source))
         if choice.reason and not choice.may_roll_back:
-            self._error = f"cannot confirm the head until a further block: {choice.reason}"
+            self._stalls.error = f"cannot confirm the head until a further block: {choice.reason}"
         self._has_step.set()
         self._has_report.set()
 
@@ -351,8 +332,8 @@ class HeadDriver:
                 is_outvoted or is_deep_reorg(self._state, branch.ancestor_block)
             ):
                 is_too_deep = branch.ancestor_block < max(0, self._state.lowest_ancestor)
-                if is_too_deep and choice.may_roll_back and self._error:
-                    return self._error.rpartition(f"{source.label}: ")[2]
+                if is_too_deep and choice.may_roll_back and self._stalls.error:
+                    return self._stalls.error.rpartition(f"{source.label}: ")[2]
                 return "it is on another branch" + f". {WRONG_NETWORK_ADVICE}" * is_too_deep
         return None
 
@@ -360,10 +341,11 @@ class HeadDriver:
         try:
             await self._linker.link_head(link_round)
         except RpcError as error:
-            self.record_error(error)
             self._link_planner.finish_round(link_round, True, time.monotonic())
-            if self._is_behind():
-                self._record_failure()
+            if not link_round.item.head.is_gone:  # Otherwise a reorg explains the failure.
+                self.record_error(error)
+                if self._is_behind():
+                    self._record_failure()
         else:
             self._link_planner.finish_round(link_round, False, time.monotonic())
         if (seconds := link_round.retry_time - time.monotonic()) > 0:
@@ -374,6 +356,14 @@ class HeadDriver:
         """Whatever has caused the failures, no header or link outlasts them for long."""
         if self._resets.record_failure(now := time.monotonic()) and self._state.tip is not None:
             self._follower.discard_unstored_blocks(now)
+
+    def _record_link_progress(self, choice: ForkChoice, now: float) -> None:
+        """Under a rate limit, a catch-up fetches headers for long before its first commit."""
+        branch = choice.line[0].branch if choice.line else None
+        if branch and branch.gap and branch.linked_block > self._linked_block:
+            self._linked_block = branch.linked_block
+            self._resets.record_progress()
+            self._stalls.record_progress(now)
 
     async def _run_steps(self) -> None:
         failure_count = 0
@@ -422,7 +412,7 @@ class HeadDriver:
                 due_time = math.inf
                 continue
             due_time = min(
-                max(due_time, self._report_time + REPORT_DELAY_SECONDS), now + REPORT_DELAY_SECONDS
+                max(due_time, self._stalls.report_time + REPORT_DELAY_SECONDS), now + REPORT_DELAY_SECONDS
             )
             if not is_disputed and self._is_behind() and now < due_time:
                 continue
@@ -444,9 +434,10 @@ class HeadDriver:
 
     def _record_entry(self, has_report: bool, has_progressed: bool) -> None:
         now = self._entry_time = time.monotonic()
-        self._report_time = now if has_report else self._report_time
-        if has_progressed and self._follower.choice.last_shared_block == MAX_BLOCK:
-            self._error, self._success_time = None, now
+        if has_report:
+            self._stalls.record_report(now)
+        if has_progressed:
+            self._stalls.record_progress(now)
         warning = self._state.get_finality_warning()
         if warning and not self._has_finality_warning:
             logger.warning("Chain %s: %s", self._name, warning)

@@ -94,7 +94,8 @@ class Linker:
     ) -> None:
         """Fetch the header of `block`, and with it those from `first_block` on."""
         tree, stored, item, now = self._tree, self._state.header_chain, link_round.item, link_round.start_time
-        numbers = range(max(0, first_block, block.number + 1 - MAX_LINKED_BLOCKS), block.number)
+        count = _get_round_size(item.head.source, MAX_LINKED_BLOCKS)
+        numbers = range(max(0, first_block, block.number + 1 - count), block.number)
         # After a header of another branch, the lower ones may be of that branch too.
         is_mixed, min_time = tree.has_number(block.number), now - SHARED_REQUEST_SECONDS
         missing = [
@@ -142,10 +143,9 @@ class Linker:
         while cached_block < block.number - 1 and tree.has_number(cached_block + 1):
             cached_block += 1
         count = head.source.call_budget
-        # The reads of logs wait for the round, so it is short.
-        count = (
-            min(count, MAX_LINKED_BLOCKS) if link_round.is_appending else max(count, MAX_LINKED_BLOCKS // 2)
-        )
+        # The reads of logs and the polls wait for the round, so it is short.
+        proof_count = max(count, _get_round_size(head.source, MAX_LINKED_BLOCKS // 2))
+        count = min(count, MAX_LINKED_BLOCKS) if link_round.is_appending else proof_count
         count = max(1, count >> 3 * link_round.failure_count)
         if branch.gap is None and link_round.last_block > tip_block + 1:
             count = 0  # The tip is confirmed while the next round fetches headers.
@@ -163,6 +163,8 @@ class Linker:
             number = min(absent) - 1
             if branch.gap and number <= branch.linked_block:
                 raise UnavailableBlockError(number + 1)
+        if head.is_gone:
+            return  # No backend would serve it as an anchor. The next round reuses the headers.
         if number > tip_block + 1 or link_round.is_appending or not is_deep_reorg(state, tip_block - 1):
             hashes |= await reader.fetch_branch_hashes([number], head.header)
         tree.add_shortcut(
@@ -250,3 +252,8 @@ class Linker:
         for block, parent in parents.items():
             if self._tree.get_parent(block) != parent:
                 raise ChangedBlockError(block.number)
+
+
+def _get_round_size(source: HeadSource, max_count: int) -> int:
+    """Return the headers for about 2 s of the rate limit, since a round's results count only once it ends."""
+    return min(4 * source.call_budget, max_count)
