@@ -20,6 +20,20 @@ The tester's script then had no wrong answer in 5 of 5 reorgs.
 
 **Cost.** When one of several endpoints begins to hang on a chain with slow blocks, `latest` waits once, for up to 0.5 s in the simulation. With 1 s blocks it does not wait.
 
+## An outage of all endpoints
+
+A second independent tester (a model) showed that trigger on the real system, for the confirmation and for the second read: after 10 to 18 s without either endpoint, a block that the faster one had wrong was served as `rechecked`.
+The first fix covered the usual order of events. Reading it against that report showed four more orders:
+
+| Order | Now |
+|---|---|
+| A query is answered before any poll | While all endpoints are silent, all are awaited, and none becomes overdue |
+| A block's deadline of 30 s has passed during the outage | It lasts for 10 s beyond the recovery |
+| The other's poll began in the outage, and fails after the recovery | That failure does not mark it as silent |
+| The term changes meanwhile, and inherits a mark | An endpoint that was silent under the last leader gets 0.9 s for its first answer |
+
+The six rows `new_log_is_omitted_after_*_of_both_endpoints` had a wrong read before, and are exact.
+
 ## A blocked event loop
 
 A review had suspected that a blocked loop counts as an endpoint's silence, since only a pause of the whole process restarts a chain. Two unit tests confirm it: after 8 s a pending poll marked its endpoint as silent,

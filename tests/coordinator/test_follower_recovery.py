@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.head.block_search import list_sparse_blocks
 from chainfill.coordinator.head.block_tree import BlockTree, Branch, get_block_id
+from chainfill.coordinator.head.fork_choice import MAX_LAG_SECONDS
 from chainfill.metastore.header_chain import HeaderChain
 from chainfill.metastore.manifest import BlockId
 from chainfill.model.config.model import MAX_BLOCK
@@ -181,3 +182,44 @@ def test_workers_save_finalized_blocks_that_the_leader_cannot_store():
     assert world.state.get_watermark(world.definition) > last_block
     assert world.state.header_chain.last_rejected_block <= last_block
     simulation.check_convergence()
+
+
+@pytest.mark.parametrize("index", [0, 1])
+@pytest.mark.parametrize("step", ["handover", "deep rollback"])
+def test_endpoint_that_hangs_after_showing_the_head_leaves_the_step_to_the_other(step, index):
+    """The chain is idle, so the other endpoint never shows a higher head."""
+    simulation = Simulation(Scenario([[0], [0]], 1), seed=1, finality_depth=8)
+    simulation.run(20, has_faults=False)
+    leader, state, hanging = simulation.leader, simulation.world.state, simulation.endpoints[index]
+    name = "_raise_base" if step == "handover" else "_roll_back"
+    run_step, start_time = getattr(leader.driver._appender, name), simulation.loop.seconds
+
+    async def hang_and_run_step(*arguments):
+        hanging.is_hanging = True
+        return await run_step(*arguments)
+
+    simulation.change_chain(*((0, 700) if step == "handover" else (12, 13)))
+    with mock.patch.object(leader.driver._appender, name, hang_and_run_step):
+        while (
+            not has_block(simulation.history[-1], state.tip)
+            or state.tip.number < len(simulation.history[-1]) - 9
+        ):
+            leader.run_for(0.25)
+            assert simulation.loop.seconds - start_time < 12
+    assert hanging.is_hanging
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_latest_returns_after_a_reorg_although_70_percent_of_requests_reach_a_stopped_backend(seed):
+    backends = [0] * 3 + ["stopped"] * 7
+    simulation = Simulation(Scenario([backends], 0, block_seconds=2, options={"splits_batches": True}), seed)
+    simulation.run(34, has_faults=False)
+    simulation.stopped_blocks = simulation.history[-1]
+    simulation.change_chain(12, 13)
+    simulation.run(MAX_LAG_SECONDS + 20, has_faults=False)
+    simulation.readable_ticks.clear()
+
+    simulation.run(30, has_faults=False)
+
+    assert has_block(simulation.history[-1], simulation.world.state.tip)
+    assert simulation.get_readable_share() > 0.9

@@ -23,7 +23,7 @@ def test_latest_is_readable_behind_a_slow_provider():
     check_expected(share == 1, f"{share:.0%} of the reads of latest were answered")
 
 
-@mark_known_issue("A step needs each block's logs at once")
+@mark_known_issue("Until the new branch has grown for 30 s, it may be the replay of a backend that lags")
 def test_reorg_of_12_blocks_is_indexed_although_70_percent_of_requests_reach_a_stopped_backend():
     late_seeds = []
     for seed in range(4):

@@ -45,17 +45,35 @@ def test_stopped_endpoint_confirms_no_abandoned_block_between_short_pauses(pause
         simulation.run(10, has_faults=False)
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
 @pytest.mark.parametrize("fault", ["is_down", "is_hanging"])
-def test_stopped_endpoint_confirms_no_abandoned_block_after_an_outage_of_all_endpoints(fault):
+def test_stopped_endpoint_confirms_no_abandoned_block_after_an_outage_of_all_endpoints(fault, has_failover):
     for offset in range(4):
         simulation = start_simulation(0.5, block_seconds=2)
         stop_first_endpoint_and_reorganize(simulation)
         for endpoint in simulation.endpoints:
             setattr(endpoint, fault, True)
+        if has_failover:
+            simulation.fail_over()
         simulation.run(8 + offset * TICK_SECONDS, has_faults=False)
         for endpoint in simulation.endpoints:
             setattr(endpoint, fault, False)
         simulation.run(30, has_faults=False)
+
+
+def test_new_leader_asks_an_endpoint_that_was_silent_under_the_last_one():
+    simulation = start_simulation(0.5, block_seconds=2)
+    simulation.endpoints[1].is_down = True
+    simulation.run(4, has_faults=False)
+    assert simulation.world.state.head_report.silent_endpoints
+    simulation.loop.cancel_tasks()
+    stop_first_endpoint_and_reorganize(simulation)
+    simulation.endpoints[1].is_down = False
+    pause_leader(simulation, 10)
+
+    simulation.fail_over()
+
+    simulation.run(10, has_faults=False)
 
 
 def test_stopped_endpoint_confirms_no_abandoned_block_just_before_the_leader_dies():

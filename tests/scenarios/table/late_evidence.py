@@ -10,6 +10,7 @@ from tests.scenarios.faults import (
     Backend,
     Delay,
     EditLogs,
+    HttpStatus,
     Lag,
     Omit,
     Reply,
@@ -74,6 +75,14 @@ def omit_at_first(seconds):
     return When(is_early, Omit(is_late_log, Route.DATA))
 
 
+def fail_from_block(number, seconds, fault):
+    """All calls have `fault`, for `seconds` from the moment at which block `number` is mined."""
+    start_seconds = (number - 301) * LONG_CHAIN.block_seconds
+    return Since(Stage.HEAD, When(lambda call: 0 <= call.seconds - start_seconds < seconds, fault))
+
+
+ALL_ROUTES = Route.BLOCKS | Route.OTHER
+OUTAGES = {"errors": Reply(HttpStatus(503), ALL_ROUTES), "timeouts": Delay(100, ALL_ROUTES)}
 LATE_ALTERATION = Alter(is_late_log, {"data": ZERO_HASH}, Route.DATA)
 MEDIUM_CHAIN = replace(LONG_CHAIN, last_block=330, own=[*range(1, 331)] * 3)
 
@@ -89,6 +98,20 @@ LATE_RECEIPTS = {
 SECOND_READ = {"variants": WITHOUT_ROOT, "chain_options": {"required_assurance": "rechecked"}}
 
 ROWS = [
+    *(
+        follow(
+            f"new_log_is_omitted_after_{seconds}_seconds_of_{name}_of_both_endpoints",
+            EXACT,
+            [Omit(is_late_log, Route.DATA), fail_from_block(324, seconds, fault)],
+            LONG_CHAIN,
+            other_endpoints=[
+                Endpoint(Since(Stage.HEAD, Delay(0.6, Route.BLOCKS)), fail_from_block(324, seconds, fault))
+            ],
+            **SECOND_READ,
+        )
+        for name, fault in OUTAGES.items()
+        for seconds in (10, 18, 40)
+    ),
     follow(
         "new_log_has_a_wrong_index_beside_an_honest_endpoint",
         EXACT,
@@ -259,6 +282,18 @@ ROWS = [
         [Since(Stage.HEAD, Delay(1.5, Route.BLOCKS))],
         max_lag_blocks=2,
         **SECOND_READ,
+    ),
+    *(
+        follow(
+            f"second_read_keeps_up_beside_an_endpoint_with_{rate}_calls_a_second",
+            EXACT,
+            [],
+            LONG_CHAIN,
+            other_endpoints=[Endpoint(max_requests_per_second=rate)],
+            max_lag_blocks=2,
+            **SECOND_READ,
+        )
+        for rate in (3, 5)
     ),
     follow(
         "second_reads_of_a_fast_chain_overlap_at_a_latency_of_1_second",

@@ -128,7 +128,7 @@ class BlockAppender:
             return await self._start_chain()
         choice = follower.update_choice(time.monotonic())
         if choice.may_roll_back:
-            return await self._roll_back(choice.line[0])
+            return await self._roll_back(follower.get_rollback_target())
         has_committed = False
         for definition in follower.list_indexable_definitions() if follower.is_following else ():
             reads = self._reads[definition.version]

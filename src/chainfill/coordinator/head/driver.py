@@ -157,7 +157,7 @@ class HeadDriver:
         self._has_update.set()
 
     def record_error(self, error: RpcError) -> None:
-        self._stalls.error = f"cannot follow the head: {error}"
+        self._stalls.record_error(f"cannot follow the head: {error}", time.monotonic())
 
     def record_recovery(self, source: HeadSource) -> None:
         for poller in self._pollers:
@@ -316,7 +316,7 @@ class HeadDriver:
             if poller.is_identified:
                 self.network_guard.set_head_conflict(source.endpoint_index, self._describe_conflict(source))
         if choice.reason and not choice.may_roll_back:
-            self._stalls.error = f"cannot confirm the head until a further block: {choice.reason}"
+            self._stalls.record_error(f"cannot confirm the head until a further block: {choice.reason}", now)
         self._has_step.set()
         self._has_report.set()
 

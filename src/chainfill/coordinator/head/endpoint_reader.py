@@ -62,7 +62,9 @@ class EndpointReader:
                 others = (
                     item for item in self._sources if item.endpoint_index != self._source.endpoint_index
                 )
-                if seconds > HANG_SECONDS + 3 * self.latency and not all(item.is_silent for item in others):
+                # Each timeout raises the latency.
+                max_seconds = HANG_SECONDS + 3 * self.latency * (not self._source.is_silent)
+                if seconds > max_seconds and not all(item.is_silent for item in others):
                     self._source.is_silent = True
                     raise self._client.build_error(f"it has answered no call for {seconds:.0f} s")
             return task.result()

@@ -83,7 +83,6 @@ class HeadFollower:
         silent_labels = state.head_report.silent_endpoints if state.head_report else ()
         for source in self.sources:
             source.is_silent = source.label in silent_labels
-            source.is_awaited = not source.is_silent
             if (tip := state.tip) is not None:
                 header = BlockHeader(tip.number, tip.hash, b"", 0)
                 source.heads[tip.hash] = ShownHead(header, source, now, now, is_assumed=True)
@@ -287,11 +286,17 @@ class HeadFollower:
 
     def plan_handover(self) -> tuple[Candidate, Finality] | None:
         """Return a head with which the finalized blocks above the tip can go to the workers now."""
-        for item in self.choice.line if self.is_handover_due() and not self.finality.is_requested else ():
+        is_due = self.is_handover_due() and not self.finality.is_requested
+        for item in sorted(self.choice.line, key=_is_absent) if is_due else ():
             finality = self._resolve_safe_finality(item, self._state.blocks[-1].number)
             if finality is not None and self._is_far_behind(finality):
                 return item, finality
         return None
+
+    def get_rollback_target(self) -> Candidate:
+        """Return the followed head, as shown by an endpoint that answers if there is one."""
+        line = self.choice.line
+        return min((item for item in line if item.branch.number == line[0].branch.number), key=_is_absent)
 
     def decide_dispute(self) -> list[Operation]:
         state, choice, now = self._state, self.choice, self._now
@@ -486,6 +491,10 @@ class HeadFollower:
             if (number := self.find_first_missing(definition)) <= min(last_block, get_end_block(definition))
         ]
         return min(blocks) - 1 if blocks else MAX_BLOCK
+
+
+def _is_absent(item: Candidate) -> bool:
+    return item.head.source.is_silent or item.head.source.is_overdue
 
 
 def _is_checked(item: Candidate) -> bool:

@@ -237,13 +237,17 @@ class Linker:
         headers = {block: None if read.is_retry else self._tree.get_header(block) for block in read.blocks}
         for _ in range(MAX_RELINK_ROUNDS):
             if not (numbers := [block.number for block, header in headers.items() if header is None]):
-                return list(filter(None, headers.values()))
+                break
             if not (found := list(filter(None, await reader.fetch_headers(numbers)))):
                 break
             fetched = {block: header for header in found if (block := get_block_id(header)) in headers}
             self._replace_headers(fetched)
             headers |= fetched
-        raise UnavailableBlockError(numbers[0])
+        # The backend that a retry has reached may lack the blocks, which says nothing against their headers.
+        headers = {block: header or self._tree.get_header(block) for block, header in headers.items()}
+        if numbers := [block.number for block, header in headers.items() if header is None]:
+            raise UnavailableBlockError(numbers[0])
+        return list(filter(None, headers.values()))
 
     def _replace_headers(self, headers: dict[BlockId, BlockHeader]) -> None:
         """Raises `ChangedBlockError` if that corrects a link, by which the blocks were chosen."""

@@ -68,6 +68,8 @@ class EndpointPoller:
         """Its last reported chain id is the right one."""
         self._state, self._follower, self._client = state, follower, client
         self._guard, self._listener, self._index = guard, listener, endpoint_index
+        self._was_silent = self.source.is_silent
+        """Under the previous leader."""
         self._subscription: HeadSource | None = None
         self._monitor = SubscriptionMonitor()
         self._last_poll: Poll | None = None
@@ -144,7 +146,7 @@ class EndpointPoller:
         return self._follower.is_following or (state.finalized_block or 0) < (saved_block or 0)
 
     async def poll_head(self) -> None:
-        source, schedule = self.source, self.schedule
+        source, schedule, start_time = self.source, self.schedule, get_running_time()
         needs_samples = self.needs_samples(time.monotonic())
         source.is_sampling = needs_samples
         try:
@@ -157,7 +159,8 @@ class EndpointPoller:
             if needs_samples:
                 await self._request_heads(poll, self._guard.get_sample_count(self._index))
         except RpcError as error:
-            schedule.has_failed = source.is_silent = True
+            schedule.has_failed = True
+            source.is_silent |= start_time >= source.retry_running_time  # Else that outage has failed it.
             self._listener.record_error(error)
         else:
             now = schedule.answer_time = time.monotonic()
@@ -186,10 +189,11 @@ class EndpointPoller:
         The leader may have been cut off or without permits, so the first answer must not decide alone.
         """
         source = self.source
-        is_shared = source.shown_running_time > other.shown_running_time - SILENCE_SECONDS > -math.inf
+        is_shared = source.shown_running_time >= other.shown_running_time - SILENCE_SECONDS
         if is_shared and source is not other and (source.is_silent or source.is_overdue):
             source.is_silent = source.is_overdue = False
-            self._answer_time, self.schedule.is_requested = get_running_time(), True
+            self._answer_time = source.retry_running_time = get_running_time()
+            self.schedule.is_requested = True
 
     def update_silence(self) -> float:
         """Mark the endpoint if its polls hang. Return the seconds until that has to be checked again."""
@@ -200,6 +204,8 @@ class EndpointPoller:
         marks = source.is_overdue or seconds >= overdue_seconds, source.is_silent or seconds >= SILENT_SECONDS
         self._follower.has_changed |= marks != (source.is_overdue, source.is_silent)
         source.is_overdue, source.is_silent = marks
+        if source.is_overdue and self._was_silent:
+            source.is_awaited = False
         return math.inf if source.is_overdue else max(overdue_seconds - seconds, TICK_SECONDS)
 
     async def _request_head(self, poll: Poll) -> BlockHeader:

@@ -3,7 +3,7 @@
 A block passes only once every *awaited* endpoint has answered for it, also one that trails or is slow,
 whichever branch it shows: one that trails shows the old branch after each reorg. It is awaited unless
 
-- its polls fail or hang, and it has shown no head for `SILENCE_SECONDS`,
+- its polls fail or hang, and it has shown no head for `SILENCE_SECONDS`, while another one answers,
 - it has finalized a block of another branch, which no delay explains, or
 - it is *overdue*: its head has stopped, it has left a block unanswered for `MAX_WAIT_SECONDS`, or it is that
   far behind the blocks that have passed. That ends when it answers the delayed query of a block.
@@ -17,7 +17,7 @@ import math
 from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
-from chainfill.coordinator.head.early_queries import EarlyQueries
+from chainfill.coordinator.head.early_queries import HEAD_CHECK_SECONDS, EarlyQueries
 from chainfill.coordinator.head.recheck_schedule import MAX_WAIT_SECONDS
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
@@ -36,6 +36,9 @@ from chainfill.runtime.tasks import discard_task
 
 CHECK_SECONDS = 0.25
 """Between two checks of whether an endpoint with a running call is still awaited."""
+POLL_WAIT_SECONDS = 1.5
+MAX_POLL_WAIT_RATE = 5.0
+"""Up to this many calls a second, the next poll comes about as soon as a header would, and saves its call."""
 STOP_SECONDS = 10.0
 STOP_BLOCK_COUNT = 3
 """A head has stopped if it stays for that time and that many new blocks. One that trails keeps moving."""
@@ -145,11 +148,21 @@ class RecheckQueries:
         source = self._sources[index]
         shown_time = source.shown_running_time if source.last_head else -math.inf
         is_down = source.is_silent and get_running_time() - shown_time > SILENCE_SECONDS
+        is_down = is_down and not (source.is_awaited or self._has_shared_outage())
         return not (is_down or source.has_finalized_fork or index in self.overdue_indexes)
+
+    def _has_shared_outage(self) -> bool:
+        return all(self._sources[index].is_silent for index in self._indexes)
+
+    def _extend_deadline(self, deadline: float) -> float:
+        """An outage of all endpoints may be the leader's own, so it makes none of them overdue."""
+        if self._has_shared_outage():
+            return math.inf
+        return max(deadline, *(source.retry_running_time + MIN_CALL_SECONDS for source in self._sources))
 
     def _find_missing_endpoints(self, answered_indexes: Iterable[int], deadline: float) -> set[int]:
         missing_indexes = set(filter(self._is_awaited, self._indexes)).difference(answered_indexes)
-        if get_running_time() >= deadline:
+        if get_running_time() >= self._extend_deadline(deadline):
             self.overdue_indexes |= missing_indexes
         return missing_indexes - self.overdue_indexes
 
@@ -176,7 +189,9 @@ class RecheckQueries:
                 if not results:
                     end_time = start_time + MAX_CALL_SECONDS
                 elif any(map(self._is_awaited, running)):
-                    end_time = deadline
+                    end_time = min(
+                        self._extend_deadline(deadline), max(deadline, start_time + MAX_CALL_SECONDS)
+                    )
                 else:
                     end_time = start_time + (0 if is_urgent else BACKGROUND_CALL_SECONDS)
                 if get_running_time() >= end_time:
@@ -190,15 +205,22 @@ class RecheckQueries:
                 discard_task(task)
         return results
 
-    async def _find_reach(self, blocks: range, index: int) -> _Reach | None:
-        client, state = self._client.get_head_client(index), self._state
-        # The query is anchored, so a poll's word suffices here. The only endpoint has served the blocks.
+    def _get_shown_reach(self, blocks: range, index: int) -> _Reach | None:
+        """The query is anchored, so a poll's word suffices. The only endpoint has served the blocks."""
+        state = self._state
         # Behind a slow endpoint, polls have often shown a further block that is not stored yet.
         shown = (head.header for head in reversed(self._sources[index].heads.values()) if not head.is_assumed)
         last = next((header for header in shown if header.number <= state.blocks[-1].number), None)
         is_shown = last and last.number >= blocks[-1] and last.hash == state.get_block_hash(last.number)
-        if last and (is_shown or len(self._indexes) == 1):
-            return _Reach(blocks[-1], last.timestamp)
+        return _Reach(blocks[-1], last.timestamp) if last and (is_shown or len(self._indexes) == 1) else None
+
+    async def _find_reach(self, blocks: range, index: int) -> _Reach | None:
+        client, state = self._client.get_head_client(index), self._state
+        end_time = get_running_time() + POLL_WAIT_SECONDS * (self._sources[index].rate <= MAX_POLL_WAIT_RATE)
+        while not (reach := self._get_shown_reach(blocks, index)) and get_running_time() < end_time:
+            await asyncio.sleep(HEAD_CHECK_SECONDS)
+        if reach:
+            return reach
         if headers := await fetch_stored_headers(state, client.get_headers, blocks[-1:]):
             return _Reach(blocks[-1], headers[0].timestamp)
         if (head := await client.get_tagged_header("latest")) is None:

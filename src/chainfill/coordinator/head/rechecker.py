@@ -276,27 +276,34 @@ class HeadRechecker:
 
     async def _read_suspects(self, recheck: _Recheck, suspects: Iterable[int]) -> None:
         marked = self._state.assurance.collect_blocks(WRONG_MARK, recheck.definition.sources)
-        for run in _split_runs(number for number in suspects if marked.list_gaps(number, number)):
-            fetched = await self._fetch_stored_logs(recheck.definition, run[0], run[-1])
-            recheck.is_proven &= fetched.level is AssuranceLevel.PROVEN
-            recheck.has_defect |= bool(fetched.defective_blocks)
-            lacking, extra, _ = await self._compare_rows(recheck.definition, run, fetched.logs)
-            # Without a proof, the read may have left out the endpoint that has shown the difference.
-            is_decided = fetched.level is AssuranceLevel.PROVEN or len(self._client.chain.endpoints) == 1
-            if is_decided:
-                recheck.wrong_blocks -= set(run)
-            # Without a proof, a shown log beats an omission.
-            recheck.wrong_blocks.update(extra, () if fetched.needs_recheck else lacking)
-            if not is_decided and len(recheck.answered_indexes) > 1:
-                numbers = recheck.lacking_blocks.intersection(run) - recheck.wrong_blocks - set(lacking)
-                await self._settle_blocks(recheck, sorted(numbers), fetched.logs)
-            if not is_decided and recheck.has_failed_queries:
-                deadline = self.schedule.get_deadline(run[0], get_running_time())
-                is_urgent = recheck.occasion is _Occasion.URGENT
-                if indexes := self._queries.record_answers(fetched.endpoint_indexes, deadline, is_urgent):
-                    self._record_missing_endpoints(recheck, indexes)
-                    return
-            recheck.passed.add(run[0], run[-1])
+        runs = list(_split_runs(number for number in suspects if marked.list_gaps(number, number)))
+        results = await asyncio.gather(
+            *(self._read_run(recheck, run) for run in runs), return_exceptions=True
+        )
+        for error in filter(None, results):
+            raise error
+
+    async def _read_run(self, recheck: _Recheck, run: range) -> None:
+        fetched = await self._fetch_stored_logs(recheck.definition, run[0], run[-1])
+        recheck.is_proven &= fetched.level is AssuranceLevel.PROVEN
+        recheck.has_defect |= bool(fetched.defective_blocks)
+        lacking, extra, _ = await self._compare_rows(recheck.definition, run, fetched.logs)
+        # Without a proof, the read may have left out the endpoint that has shown the difference.
+        is_decided = fetched.level is AssuranceLevel.PROVEN or len(self._client.chain.endpoints) == 1
+        if is_decided:
+            recheck.wrong_blocks -= set(run)
+        # Without a proof, a shown log beats an omission.
+        recheck.wrong_blocks.update(extra, () if fetched.needs_recheck else lacking)
+        if not is_decided and len(recheck.answered_indexes) > 1:
+            numbers = recheck.lacking_blocks.intersection(run) - recheck.wrong_blocks - set(lacking)
+            await self._settle_blocks(recheck, sorted(numbers), fetched.logs)
+        if not is_decided and recheck.has_failed_queries:
+            deadline = self.schedule.get_deadline(run[0], get_running_time())
+            is_urgent = recheck.occasion is _Occasion.URGENT
+            if indexes := self._queries.record_answers(fetched.endpoint_indexes, deadline, is_urgent):
+                self._record_missing_endpoints(recheck, indexes)
+                return
+        recheck.passed.add(run[0], run[-1])
 
     async def _settle_blocks(self, recheck: _Recheck, numbers: list[int], shown: LogBatch) -> None:
         """Raises `RpcError` while the blocks wait for an endpoint."""

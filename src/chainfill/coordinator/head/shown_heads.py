@@ -83,13 +83,15 @@ class HeadSource:
     resume_time: float = -math.inf
     """When it has last gone on with a head from which it had receded, as only several backends do."""
     is_awaited: bool = True
-    """Its first poll of this term has neither failed nor ended."""
+    """Its first poll of this term is running. For one that was silent before, only until that is overdue."""
     is_silent: bool = False
     """Its last poll has failed, or hangs. That poll may be of an earlier term."""
     is_overdue: bool = False
     """A poll takes much longer than the last one, so the other endpoints confirm blocks without it."""
     shown_running_time: float = -math.inf
     """Of `last_head`, by `get_running_time`."""
+    retry_running_time: float = -math.inf
+    """When another endpoint has last recovered from an outage that this one has shared."""
     polls: deque[Poll] = field(default_factory=lambda: deque(maxlen=MAX_POLL_COUNT))
     is_sampling: bool = False
     """After a time without responses, several requests look for the backends behind the URL."""

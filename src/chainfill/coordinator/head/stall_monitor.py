@@ -1,5 +1,6 @@
 """Explains why the follower stalls, or why `latest` is refused although it advances. No I/O and no clock."""
 
+import math
 from collections import deque
 from collections.abc import Sequence
 
@@ -28,12 +29,17 @@ class StallMonitor:
         self.report_time = now
         self._state, self._follower, self._schedules = state, follower, schedules
         self._start_time = self._progress_time = self._readable_time = now
+        self._last_error = "", -math.inf
         self._reports: deque[tuple[float, int]] = deque(maxlen=64)
         """The start of the poll and the head of each recent report."""
 
     def record_start_of_following(self, now: float) -> None:
         self.report_time = max(self.report_time, now - STALL_SECONDS)
         self._progress_time = self._progress_time if self.error else now
+
+    def record_error(self, error: str, now: float) -> None:
+        self.error = error
+        self._last_error = error, now
 
     def record_report(self, now: float) -> None:
         self.report_time, report, poll = now, self._state.head_report, self._follower.choice.poll
@@ -78,6 +84,8 @@ class StallMonitor:
             self._readable_time = now
         if now - self._readable_time <= LIVE_SILENCE_SECONDS:
             return None
+        if now - self._last_error[1] < LIVE_SILENCE_SECONDS:
+            return self._last_error[0]  # Single steps succeed in between.
         stage = "second read" if watermark < tip_block else "read"
         symptom = f"each head is over {MAX_REPORT_AGE_SECONDS:.0f} s old when its {stage} has ended"
         return f"`latest` is refused, since {symptom}: {self._describe_endpoints()}. Use faster rpc_urls"

@@ -285,7 +285,7 @@ class BlockReader:
         needed_receipts = any(block.header.has_transactions for block in blocks)
         needs_sample = _ends_without_log(read)
         needs_recheck = may_gain_logs or reason is not None
-        flags = needed_receipts, lacks_receipts, needs_sample, read.is_slow
+        flags = needed_receipts, lacks_receipts, needs_sample, read.is_slow, read.has_failed_query
         return HeadLogs(logs, reason, needs_recheck, defective, *flags)
 
 

@@ -8,6 +8,9 @@ result without receipts:
   `TRIAL_SECONDS`, since longer waits would refuse the head for good.
 - If the logs differ, receipts decide. Where no endpoint has any, only a result with all of the logs is used.
 
+A result whose `eth_getLogs` has failed may lack the chain's first log outside the root. It waits for that of
+another endpoint until `TRIAL_SECONDS` after the start of the read.
+
 See journal/proving-new-blocks.md.
 """
 
@@ -68,6 +71,7 @@ class _EndpointHistory:
 
     logs: _Backoff = field(default_factory=_Backoff)
     receipts: _Backoff = field(default_factory=_Backoff)
+    queries: _Backoff = field(default_factory=_Backoff)
     absent_block: float = math.inf
     """The endpoint was silent or lagged at this block, so `logs` ends when it is back at the head."""
     late_seconds: float = 0.0
@@ -97,6 +101,7 @@ class _EndpointHistory:
 class _Race:
     endpoint_index: int
     request: HeadRequest
+    start_time: float = field(default_factory=get_running_time)
     reads: dict[int, asyncio.Task[HeadLogs]] = field(default_factory=dict)
     """Those whose result is not known yet."""
     queries: dict[int, asyncio.Task[HeadLogs]] = field(default_factory=dict)
@@ -138,7 +143,8 @@ class HeadFallback:
         for index in set(range(len(self._clients))) - {endpoint_index}:
             race.reads[index] = asyncio.create_task(self._hedge_read(race, request, index))
         try:
-            return await self._wait_for_first_result(race) or await self._wait_for_receipts(race)
+            result = await self._wait_for_first_result(race) or await self._wait_for_receipts(race)
+            return await self._wait_for_query(race, result) if result.lacks_query else result
         finally:
             if first_read.done():
                 self._overtaken_indexes.discard(endpoint_index)
@@ -186,6 +192,29 @@ class HeadFallback:
         finally:
             for task in watches.values():
                 discard_task(task)
+
+    async def _wait_for_query(self, race: _Race, result: HeadLogs) -> HeadLogs:
+        """Return another endpoint's result that has both receipts and `eth_getLogs`, or else `result`."""
+        start_time = get_running_time()
+        reads = {
+            index: task
+            for index, task in race.reads.items()
+            if start_time >= self._histories[index].queries.end_time
+        }
+        race.is_urgent.set()
+        with contextlib.suppress(TimeoutError):
+            async with limit_running_time(race.start_time + TRIAL_SECONDS - start_time):
+                while running := [task for task in reads.values() if not task.done()]:
+                    await _wait_for_any(running)
+                    if any(_is_replacement(task, result) for task in reads.values()):
+                        break
+        for index, task in reads.items():
+            if _is_replacement(task, result):
+                self._histories[index].queries = _Backoff()
+                return task.result()
+        for index in reads:
+            self._histories[index].queries.record_failure(now := get_running_time(), now - start_time)
+        return result
 
     def _is_pending(self, race: _Race, index: int) -> bool:
         """Tell whether the block still needs the logs or the receipts of the endpoint."""
@@ -299,7 +328,8 @@ class HeadFallback:
         delay = max(delay, min(ROUND_TRIPS_PER_READ * other.latency, CATCH_UP_DELAY_SECONDS))
         while True:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(race.is_urgent.wait(), delay)
+                async with asyncio.timeout(delay):  # `wait_for` loses a cancellation at the event's moment.
+                    await race.is_urgent.wait()
             with contextlib.suppress(RpcError):
                 block_hash = await _fetch_block_hash(other, last.number)
                 if block_hash == last.hash:
@@ -308,6 +338,13 @@ class HeadFallback:
                     break
             await asyncio.sleep(SHORT_DELAY_SECONDS * race.is_urgent.is_set())
         raise client.build_error(f"block {last.number} was replaced while its logs were read")
+
+
+def _is_replacement(task: asyncio.Task[HeadLogs], result: HeadLogs) -> bool:
+    other = task.result() if task.done() and task.exception() is None else None
+    return (
+        other is not None and other.level >= result.level and not (other.lacks_query or other.lacks_receipts)
+    )
 
 
 async def _wait_for_any(tasks: Iterable[asyncio.Task[Any]], timeout: float | None = None) -> bool:

@@ -46,6 +46,8 @@ class HeadLogs:
     """No response of `eth_getLogs` has shown that the last block has no logs outside its root."""
     has_skipped_receipts: bool = False
     """The endpoint supplies them more slowly than the chain grows."""
+    lacks_query: bool = False
+    """`eth_getLogs` has failed, so the result has no log that lies outside the receipts."""
     endpoint_indexes: Sequence[int] = ()
     """Of the endpoints that have served stored blocks again, unless a proof has ended that read."""
 
@@ -64,6 +66,7 @@ class HeadLogs:
             any(part.lacks_receipts for part in parts),
             any(part.needs_sample for part in parts),
             any(part.has_skipped_receipts for part in parts),
+            any(part.lacks_query for part in parts),
         )
 
 
