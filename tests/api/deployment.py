@@ -124,11 +124,11 @@ class Server:
 
 
 def record_replica_logs(monkeypatch):
-    """Return a set that gains both logs of each replica that synchronizes: the batched and the direct one."""
+    """Return a set that gains the direct, the batched and the paced log of each replica that synchronizes."""
     logs, synchronize = set(), ChainReplica.synchronize
 
     async def record_and_synchronize(replica, *arguments, **options):
-        logs.update([replica.log, replica._batched_log])
+        logs.update([replica.log, replica._batched_log, replica._paced_log])
         await synchronize(replica, *arguments, **options)
 
     monkeypatch.setattr(ChainReplica, "synchronize", record_and_synchronize)
