@@ -223,7 +223,7 @@ def _describe_derived_lag(state: ChainState) -> str | None:
     active, pending = state.query_definition, state.pending_query_definition
     if active is None or (watermark := state.get_watermark(active)) is None:
         return None
-    subjects = [(active, "so reads of later blocks wait or are refused")]
+    subjects = [(active, "so reads that need them wait or are refused")]
     if pending is not None and (state.get_watermark(pending) or 0) >= watermark - MAX_LIVE_LAG_BLOCKS:
         subjects.append((pending, "which the switch to the new config may wait for"))
     sentences = []
