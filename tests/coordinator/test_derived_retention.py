@@ -15,6 +15,7 @@ from chainfill.metastore.manifest import (
     BlockId,
     ChangeReason,
     DerivedPage,
+    ProposeDefinition,
     RecordKind,
     RemoveRecords,
     Rollback,
@@ -499,3 +500,25 @@ def test_search_for_a_merge_visits_only_the_pages_near_new_ones(monkeypatch):
 
     assert search.choose_pages(DerivedTimeline(identity, pages + small_pages)) == small_pages
     assert len(choose_merge.call_args.args[0]) < 300
+
+
+@pytest.mark.parametrize("refused_blocks", [range(1300), range(20, 21)])
+async def test_history_that_fails_holds_up_no_other_blocks(leader, refused_blocks):
+    provider, leader.has_backlog = leader.provider, True
+    await leader.start()
+    await leader.commit(ProposeDefinition(build_definition()))
+    await leader.mine_blocks(3_000)
+    if len(refused_blocks) == 1:
+        refused_blocks = range(number := find_block(leader), number + 1)
+    provider.refuses_old_blocks, provider.refused_blocks, leader.has_backlog = False, refused_blocks, False
+
+    for spec in list_timeline_specs(leader.state.query_definition)[::2]:
+        await leader.wait_until(
+            lambda spec=spec: (
+                not get_timeline(leader.state.derived, spec).list_gaps(refused_blocks.stop, 3_000)
+            )
+        )
+
+    assert "is pruned" in leader.driver.get_stall_reason()
+    provider.refused_blocks = range(0)
+    await leader.check_rows()

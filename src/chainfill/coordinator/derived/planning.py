@@ -1,7 +1,7 @@
 """The decisions of a timeline's runner. No I/O and no clock."""
 
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import partial
 from itertools import pairwise
 from operator import itemgetter
@@ -41,6 +41,30 @@ def find_history_end(
     return max(
         min([base_block, *(last for _, last in ranges[index : index + 1])]), watermark - HEAD_BLOCK_COUNT
     )
+
+
+def list_untried_ranges(
+    gaps: Sequence[tuple[int, int]], failed_blocks: Collection[int]
+) -> list[tuple[int, int]]:
+    """Return what to fetch while the lowest of `gaps` fails, the likeliest to succeed first.
+
+    Endpoints usually lack a prefix of the blocks. So those are the newest gaps without a failure, and then
+    in each other gap the upper half above its highest failure, which bisects it.
+    """
+    whole, halves, blocks = [], [], sorted(failed_blocks)
+    for first, last in reversed(gaps):
+        index = bisect_left(blocks, last + 1)
+        if not index or (failed := blocks[index - 1]) < first:
+            whole.append((first, last))
+        elif failed < last:
+            halves.append(((failed + last) // 2 + 1, last))
+    return whole + halves
+
+
+def select_decisive_failures(gaps: Sequence[tuple[int, int]], failed_blocks: Collection[int]) -> set[int]:
+    """Return the lowest of `failed_blocks`, and the highest of each of `gaps`."""
+    highest = {bisect_left(gaps, block, key=itemgetter(1)): block for block in sorted(failed_blocks)}
+    return {min(failed_blocks), *highest.values()}
 
 
 class StepSizer:

@@ -16,6 +16,8 @@ from chainfill.coordinator.derived.page_store import PageStore
 from chainfill.coordinator.derived.planning import (
     StepSizer,
     find_history_end,
+    list_untried_ranges,
+    select_decisive_failures,
 )
 from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
 from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher, RowOrigin
@@ -50,7 +52,6 @@ Ranges = Sequence[tuple[int, int]]
 
 RESUMED_BLOCK_COUNT = 16
 """Above a new block that fails, the timeline goes on this far below the watermark."""
-MAX_FAILURE_COUNT = 64
 HISTORY_STEP_COUNT = 3
 """They overlap, so that the slowest call of one does not leave the rate unused."""
 MAX_STEP_RANGE_COUNT = 256
@@ -118,9 +119,16 @@ class TimelineRunner:
         """With the time since which it is the first missing one."""
 
     def get_stall_reason(self) -> str | None:
-        timeline = self._get_timeline()
-        self._failures = {key: text for key, text in self._failures.items() if timeline.list_gaps(key, key)}
-        return f"{self.spec.label}: {self._failures[min(self._failures)]}" if self._failures else None
+        failures = self._list_failures()
+        return f"{self.spec.label}: {failures[min(failures)]}" if failures else None
+
+    def _list_failures(self) -> dict[int, str]:
+        if self._failures:
+            saved = BlockSet(self._get_timeline().ranges)
+            self._failures = {
+                key: text for key, text in self._failures.items() if not saved.overlaps(key, key)
+            }
+        return self._failures
 
     def measure_wait_seconds(self, now: float) -> float:
         """Return for how long the frontier has waited for one block, other than behind the backfill."""
@@ -138,8 +146,9 @@ class TimelineRunner:
             else:
                 tasks.create_task(self._repeat_steps(self._choose_head_blocks))
                 tasks.create_task(self._repeat_steps(self._choose_skipped_blocks))
-                for _ in range(HISTORY_STEP_COUNT):
-                    tasks.create_task(self._repeat_steps(self._choose_history_blocks))
+                tasks.create_task(self._repeat_steps(self._choose_history_blocks))
+                for _ in range(HISTORY_STEP_COUNT - 1):
+                    tasks.create_task(self._repeat_steps(self._choose_untried_blocks))
 
     async def serve_request(self, blocks: Sequence[int]) -> None:
         """For a call, `blocks` are the ends of a range."""
@@ -230,6 +239,15 @@ class TimelineRunner:
             return [], BACKGROUND_PRIORITY
         return self._list_open_blocks([(0, self._get_history_end())]), BACKGROUND_PRIORITY
 
+    def _choose_untried_blocks(self) -> tuple[Ranges, int]:
+        """Like `_choose_history_blocks`, but a range that fails holds up no other."""
+        history_end = min(self._get_history_end(), self._get_watermark() or 0)
+        if min(self._list_failures(), default=MAX_BLOCK) > history_end or self._context.has_backlog():
+            return self._choose_history_blocks()
+        gaps = self._get_timeline().list_gaps(self.spec.start_block, history_end)
+        choices = (self._list_open_blocks([blocks]) for blocks in list_untried_ranges(gaps, self._failures))
+        return next(filter(None, choices), []), BACKGROUND_PRIORITY
+
     def _choose_ordered_blocks(self) -> tuple[Ranges, int]:
         watermark = self._get_watermark()
         gaps = self._get_timeline().list_gaps(self.spec.start_block, -1 if watermark is None else watermark)[
@@ -259,7 +277,7 @@ class TimelineRunner:
             await wait_before_retry(failure_count)
 
     def _forget_later_failures(self, step: _Step) -> None:
-        """The history's steps go lowest first, so they have not tried those blocks since."""
+        """The frontier advances, so they hold up nothing, and their cause may have ended."""
         blocks = range(step.ranges[-1][1] + 1, self._get_history_end() + 1)
         if not self._get_timeline().list_gaps(self.spec.start_block, step.ranges[0][0] - 1):
             self._failures = {key: text for key, text in self._failures.items() if key not in blocks}
@@ -475,8 +493,9 @@ class TimelineRunner:
                     self._head_start = (
                         max(first_block, (self._get_watermark() or 0) - RESUMED_BLOCK_COUNT) + 1
                     )
-                if len(self._failures) > MAX_FAILURE_COUNT:
-                    del self._failures[max(self._failures)]
+                gaps = self._get_timeline().list_gaps(0, MAX_BLOCK)
+                kept_blocks = select_decisive_failures(gaps, self._list_failures())
+                self._failures = {block: self._failures[block] for block in kept_blocks}
             if isinstance(error, MissingObjectError | CorruptObjectError):
                 await self._context.report_damage(error.key)
 

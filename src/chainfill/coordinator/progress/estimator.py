@@ -95,6 +95,8 @@ class BackfillEstimator:
         self._last_fraction: tuple[float, _Backlog, float] | None = None
         """With the unsaved work and the follower's calls at that time."""
         self._first_head: tuple[float, int] | None = None
+        self._catch_up_start: tuple[float, float] | None = None
+        """When the fetch ended, and the follower's estimated seconds then."""
         self._max_catch_up_calls = 0.0
         for kind, profile in self.profiles.items():
             # Sources that are nearly complete say nothing about the work of one that was just added.
@@ -119,9 +121,14 @@ class BackfillEstimator:
         unverified = _to_array(self._find_unverified_blocks())
         is_done = not (any(unsaved[RecordKind.EVENTS]) or len(unverified))
         fraction = self._estimate_fraction(_Backlog([_to_arrays(unsaved)], unverified), limits)
+        catch_up_seconds = self._estimate_catch_up_seconds(now, limits)
+        if any(unsaved[RecordKind.EVENTS]):
+            self._catch_up_start = None
+        else:
+            catch_up_seconds *= self._measure_catch_up_slowdown(now, catch_up_seconds)
         if is_done:
             self._history.clear()
-            return Estimate(fraction, self._estimate_catch_up_seconds(now, limits))
+            return Estimate(fraction, catch_up_seconds)
         # A range that is scanned but not proven takes about as many calls again.
         stages = []
         for is_scan in False, True:
@@ -133,7 +140,6 @@ class BackfillEstimator:
                         unsaved[kind].remove(task.first_block, min(last_block, task.last_block))
             stages.append(_to_arrays(unsaved))
         seconds = self._estimate_seconds(now, _Backlog(stages, unverified), limits)
-        catch_up_seconds = self._estimate_catch_up_seconds(now, limits)
         return Estimate(fraction, None if seconds is None else seconds + catch_up_seconds)
 
     def _estimate_fraction(self, unsaved: _Backlog, limits: CallLimits) -> float:
@@ -190,6 +196,13 @@ class BackfillEstimator:
         rate = max(limits.calls_per_second, 0.01)
         spare_rate = max(rate - block_rate * self._count_block_calls(), MIN_CATCH_UP_SHARE * rate)
         return self._count_catch_up_calls() / spare_rate
+
+    def _measure_catch_up_slowdown(self, now: float, seconds_left: float) -> float:
+        """Return by which factor the follower has been slower than assumed. It fetches headers in advance."""
+        start_time, total = self._catch_up_start = self._catch_up_start or (now, seconds_left)
+        header_seconds = seconds_left * HEADER_CALLS_PER_BLOCK / self._count_block_calls()
+        expected_seconds = max(0.0, total - seconds_left) + min(header_seconds, total)
+        return max(1.0, (now - start_time) / max(expected_seconds, MIN_WINDOW_SECONDS))
 
     def _count_block_calls(self) -> float:
         density = float(self.profiles[RecordKind.EVENTS].estimate_densities()[-1])
