@@ -169,6 +169,19 @@ def test_failed_task_is_repeated_by_another_worker(cluster, assignment_type):
         channel.frames.put_nowait([TaskFinished(message.task.id, "a fault of this worker")])
 
 
+def test_verification_task_leaves_a_worker_that_cannot_use_the_store(cluster):
+    cluster.allow_verification_task()
+    cluster.run_until(lambda: cluster.list_channels(AssignVerification))
+    [channel] = cluster.list_channels(AssignVerification)
+    channel.frames.put_nowait([Heartbeat(4, "no storage node answers")])
+    cluster.loop.run_for(dispatcher.SAVE_TIMEOUT_SECONDS + 1)
+    [assignment] = channel.list_messages(AssignVerification)
+    assert channel.list_messages(CancelTask) == [CancelTask(assignment.task.id)]
+
+    cluster.allow_verification_task()
+    cluster.run_until(lambda: len(cluster.list_channels(AssignVerification)) == 2)
+
+
 def test_worker_is_not_released_while_it_has_a_task_or_holds_the_chain(cluster):
     cluster.request_repair()
     cluster.channels[-1].frames.put_nowait([Heartbeat(0, None, held_chains=frozenset([KEY]))])

@@ -42,10 +42,9 @@ class Coordinator:
         self.has_storage = self.has_provider = True
         self.terms, self.view, self.probe_count = {}, ClusterView(), 0
 
-    async def check_access(self):
+    async def find_access_error(self):
         await asyncio.sleep(0.01)
-        if not self.has_storage:
-            raise ObjectStoreError("", "no storage node answers")
+        return None if self.has_storage else ObjectStoreError("", "no storage node answers")
 
     async def send_probe(self, _endpoint, body, *_arguments, **_options):
         self.cluster.call_times.append(time.monotonic())

@@ -387,11 +387,10 @@ async def test_write_to_a_hanging_zone_moves_to_one_whose_status_had_failed(clus
 
 async def test_access_check_needs_the_nodes_of_a_write_and_writes_nothing(cluster):
     await cluster.stop_node("c")
-    await cluster.objects.check_access()
+    assert await cluster.objects.find_access_error() is None
     assert await cluster.objects.list_keys("chain") == []
     await cluster.stop_node("b")
-    with pytest.raises(ObjectStoreError, match="1 of 2 required"):
-        await cluster.objects.check_access()
+    assert "1 of 2 required" in str(await cluster.objects.find_access_error())
 
 
 async def test_deposed_leader_cannot_delete_a_copy_that_has_become_needed(cluster):

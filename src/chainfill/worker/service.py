@@ -56,6 +56,7 @@ from chainfill.storage.object_store.factory import open_object_store
 from chainfill.worker.activity_clock import Activity, ActivityClock
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.storage_monitor import StorageMonitor
 from chainfill.worker.tasks.calls import CallRunner
 from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
 from chainfill.worker.tasks.sinks import SinkPool
@@ -89,6 +90,7 @@ class Worker:
         hello = Hello(settings.name, settings.node)
         self._link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
         self._sinks = SinkPool()
+        self._storage = StorageMonitor(blobs.objects, self._sinks.set_error)
         self._resources = WorkerResources(
             self._link,
             transport,
@@ -119,6 +121,7 @@ class Worker:
 
     async def run(self) -> None:
         self._group.create_task(self._link.run())
+        self._group.create_task(self._storage.run())
         wall_time, cpu_time = time.monotonic(), read_runnable_seconds()
         while True:
             await asyncio.sleep(TICK_SECONDS)
@@ -128,6 +131,8 @@ class Worker:
             self._activity_clock.add_interval(now - wall_time, cpu_share, self._get_wait_cause())
             wall_time, cpu_time = now, cpu_now
             self._sinks.flush_due({})
+            if self._sinks.get_error() is not None:
+                self._storage.request_check()
             self._link.send_heartbeats()
 
     async def prepare_joins(self, chain_keys: Collection[str], config_digests: set[bytes]) -> None:
@@ -361,6 +366,8 @@ class Worker:
         is_fetch = not (isinstance(runner, VerificationRunner) or runner.task.is_merge)
         if isinstance(failure, OSError | ObjectStoreError) and (is_damage or is_fetch):
             await self._handle_store_error(chain_key, failure)
+        elif isinstance(failure, ObjectStoreError):
+            self._storage.request_check()
         self._runners.pop(runner.task.id, None)
         self._verifications.pop(runner.task.id, None)
         self._link.send(TaskFinished(runner.task.id, reason))

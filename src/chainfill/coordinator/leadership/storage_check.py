@@ -3,10 +3,9 @@
 import asyncio
 from collections.abc import Callable, Mapping
 
-from chainfill.storage import ObjectStore, ObjectStoreError
+from chainfill.storage import ObjectStore
 
 CHECK_INTERVAL_SECONDS = 2.0
-CHECK_TIMEOUT_SECONDS = 3.0
 OVERLAP_CHECK_COUNT = 3
 """The start and the end of an outage of the store itself differ by at most one check between members."""
 
@@ -26,12 +25,9 @@ class StorageChecker:
     async def _check_storage(self, has_peers: bool) -> None:
         if not has_peers:
             self.streak = 0
-            return
-        try:
-            async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
-                await self._objects.check_access()
+        elif await self._objects.find_access_error() is None:
             self.streak = max(self.streak, 0) + 1
-        except (ObjectStoreError, TimeoutError):
+        else:
             self.streak = min(self.streak, 0) - 1
 
     def find_successors(self, peer_streaks: Mapping[str, int]) -> tuple[str, ...]:

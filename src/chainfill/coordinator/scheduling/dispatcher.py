@@ -483,10 +483,12 @@ class Dispatcher:
         ]
         is_outage = len(failing) == len(self._sessions) or not self._can_save()
         error = next((session.error for session in self._sessions.values() if session.error), None)
-        if not is_outage:
-            for task_id, chain_key in [item for session in failing for item in session.task_chains.items()]:
-                with self._chains[chain_key]:
-                    self._chains[chain_key].assigner.cancel_task(task_id)
+        for session in () if is_outage else failing:
+            for chain_key in {*session.task_chains.values(), *session.verification_chains.values()}:
+                self._chains[chain_key].cancel_tasks(session)
+        subject = (
+            "no worker can" if all(item.error for item in self._sessions.values()) else "a worker cannot"
+        )
         for served in self._chains.values():
             served.assigner.is_storage_down = is_outage
             served.chain.save_error = error
@@ -495,7 +497,7 @@ class Dispatcher:
                 served.chain.stall_detector.record_failure("no worker is connected to the leader", now)
             elif error is not None:
                 served.chain.stall_detector.record_failure(
-                    f"no worker can save segments: {error}", now, is_fetch=False
+                    f"{subject} save segments: {error}", now, is_fetch=False
                 )
 
 

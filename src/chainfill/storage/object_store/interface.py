@@ -1,14 +1,16 @@
 """The interface to the store of immutable objects."""
 
+import asyncio
 import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.storage.errors import CorruptObjectError, MissingObjectError
+from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 
 ABSENT_KEY = "absent"
+ACCESS_TIMEOUT_SECONDS = 3.0
 
 
 class ObjectStore(ABC):
@@ -49,8 +51,18 @@ class ObjectStore(ABC):
         """Like `list_keys`, but ignore drained storage nodes, and fail unless all others answer."""
         return await self.list_keys(prefix)
 
-    async def check_access(self) -> None:
-        """Raise if the servers that a write needs do not answer this process. It writes nothing."""
+    async def find_access_error(self) -> ObjectStoreError | None:
+        """Return None if the servers that a write needs answer this process in time. It writes nothing."""
+        try:
+            async with asyncio.timeout(ACCESS_TIMEOUT_SECONDS):
+                await self._check_access()
+        except TimeoutError:
+            return ObjectStoreError("", f"the store did not answer within {ACCESS_TIMEOUT_SECONDS:.0f} s")
+        except ObjectStoreError as error:
+            return error
+        return None
+
+    async def _check_access(self) -> None:
         with contextlib.suppress(MissingObjectError):
             await self.get_range(ABSENT_KEY, 0, 1)
 

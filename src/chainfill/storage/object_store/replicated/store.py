@@ -92,7 +92,7 @@ class ReplicatedStore(ObjectStore):
             self._single_domain_end_time = now + SINGLE_DOMAIN_SECONDS
         return msgspec.structs.replace(blob, disk_ids=tuple(node.disk_id for node in holders))
 
-    async def check_access(self) -> None:
+    async def _check_access(self) -> None:
         await self._choose_targets(ObjectBlob(ABSENT_KEY, 0, 0))
 
     async def read_blob(
