@@ -1,9 +1,9 @@
-"""Offer five times the peak of each kind of read, beside one light key's lookups.
+"""Offer five times the peak of each kind of read, beside the lookups of light keys.
 
     python benchmarks/overload.py --scale 0.002 --kinds statuses views
 
-Targets: refusals have a p99 under 1 s, no request lacks a response after 10 s, the light key's p99 at most
-doubles, and it recovers within 5 s. A sample of the light key's answers is compared with the ground truth.
+Targets: refusals have a p99 under 1 s, no request lacks a response after 10 s, the light keys' p99 at most
+doubles, and all recovers within 5 s. A sample of their answers is compared with the ground truth.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import numpy as np
-from admission import MIN_ANSWERED_SHARE, OVERLOAD_FACTOR, START_SECONDS, print_responses, send_lookups
+from admission import MIN_ANSWERED_SHARE, OVERLOAD_FACTOR, START_SECONDS, print_responses
 from api_keys import DEVELOPERS, derive_token, store_keys
 from open_loop import Responses, encode_request, send_requests
 from serving_lookups import KINDS, LookupGenerator, check_samples, collect_keys
@@ -42,15 +42,18 @@ VIEW_SQL = "SELECT address AS pool, count(*) AS swap_count FROM V3Pool_Swap GROU
 SWAP_TOPIC = "0xc42079f94a6350d7e6235f29174924f928cc2ac818eb64fed8004e115fbcca67"
 DRAWN_REQUEST_COUNT = 20_000
 RAMP_SECONDS = 5
-RECOVERY_SECONDS = 8
-OBSERVER_RATE = 50
+ONSET_SECONDS = 2
+RECOVERY_SECONDS = 6
+LIGHT_KEYS = DEVELOPERS[-50:]
+"""Each makes one lookup a second."""
+SAMPLE_COUNT = 20
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--kinds", nargs="+", default=list(FIRST_RATES), help="KIND, or KIND=PEAK to skip the search for it")
-    add("--key-counts", nargs="+", type=int, default=[1, len(DEVELOPERS)], help="that share the overload")
+    add("--key-counts", nargs="+", type=int, default=[1, 100], help="that share the overload")
     add("--mode", choices=["run", "cluster"], default="run")
     add("--scale", type=float, default=0.002, help="of the full chain; 0.01 is 20 million events")
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
@@ -96,6 +99,18 @@ def send_load(urls, kind, chain_name, keys, pools, key_count, rate, seconds, sta
     return send_requests(urls, requests, rate, seconds, start_time, 1)._replace(bodies={})
 
 
+def send_light_lookups(urls, chain_name, keys, seconds, start_time):
+    """Return the responses, and arguments for `check_sample`."""
+    mix, tokens = LookupGenerator([], keys, secrets.randbits(64)), list(map(derive_token, LIGHT_KEYS))
+    queries = [mix.draw_query(kind) for kind in random.choices(KINDS, k=int(2 * len(tokens) * seconds))]
+    requests = [
+        encode_request(f"/v1/chains/{chain_name}/events?{urlencode(parameters)}", random.choice(tokens))
+        for parameters, _ in queries
+    ]
+    responses = send_requests(urls, requests, len(tokens), seconds, start_time, SAMPLE_COUNT)
+    return responses, [(*queries[index], body) for index, body in responses.bodies.items()]
+
+
 def select_responses(responses, start_seconds, end_seconds):
     mask = (responses.start_seconds >= start_seconds) & (responses.start_seconds < end_seconds)
     return Responses(*(values[mask] for values in responses[:3]), {})
@@ -124,23 +139,25 @@ class Benchmark:
         return peak
 
     def measure_overload(self, kind, key_count, peak):
-        """The light key runs before, during and after it."""
+        """The light keys run before, during and after it."""
         seconds, start_time = self._options.seconds, time.time() + START_SECONDS
         end_seconds = RECOVERY_SECONDS + seconds
-        arguments = self._urls, self._chain.chain, self._keys, ["observer"], OBSERVER_RATE
-        observer = self._executor.submit(
-            send_lookups, *arguments, end_seconds + RECOVERY_SECONDS, start_time, 20
-        )
+        arguments = self._urls, self._chain.chain, self._keys, end_seconds + RECOVERY_SECONDS, start_time
+        observer = self._executor.submit(send_light_lookups, *arguments)
         load = self._start_load(
             kind, key_count, OVERLOAD_FACTOR * peak, seconds, start_time + RECOVERY_SECONDS
         )
         print_responses(f"{key_count} keys", [item.result() for item in load], seconds)
         responses, samples = observer.result()
         before = select_responses(responses, 0, RECOVERY_SECONDS)
-        print_responses("  light key, before", [before], RECOVERY_SECONDS)
-        print_responses(
-            "  light key, during", [select_responses(responses, RECOVERY_SECONDS, end_seconds)], seconds
-        )
+        print_responses("  light keys, before", [before], RECOVERY_SECONDS)
+        for title, start, stop in (
+            (f"first {ONSET_SECONDS} s", RECOVERY_SECONDS, RECOVERY_SECONDS + ONSET_SECONDS),
+            ("then", RECOVERY_SECONDS + ONSET_SECONDS, end_seconds),
+        ):
+            print_responses(
+                f"  light keys, {title}", [select_responses(responses, start, stop)], stop - start
+            )
         after = select_responses(responses, end_seconds, np.inf)
         is_affected = (after.statuses != 200) | (after.latencies > 2 * before.latencies.max())
         last_seconds = (after.start_seconds + after.latencies)[is_affected].max(initial=end_seconds)
