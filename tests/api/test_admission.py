@@ -1,11 +1,13 @@
 import asyncio
 import json
 import socket
+import time
 
 import pytest
 
 from chainfill.api import early_rejection, export, responses
 from chainfill.api.admission import control, usage_saver
+from chainfill.api.admission.ledger import Ledger
 from chainfill.api.auth import access, keys
 from chainfill.api.auth.usage import read_usage
 from chainfill.api.context import Chain
@@ -15,7 +17,7 @@ from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
 from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from tests.api.deployment import LOCAL_API_KEY
-from tests.api.log_clients import CallError, SocketClient
+from tests.api.log_clients import CallError, SocketClient, build_call
 from tests.api.test_access import build_headers
 from tests.api.test_rpc import SWAP_FILTER
 from tests.harness.waiting import wait_until_async
@@ -110,6 +112,56 @@ async def test_early_rejection_equals_the_ordinary_one_and_keeps_the_framing(dep
     assert (await send_parts(build_request("to_block=999&timeout=0.3", local), lookup))[0] == 503
     assert (await read_response(reader))[0] == 429
     writer.close()
+
+
+@pytest.mark.parametrize(
+    ("target", "body", "is_early"),
+    [
+        ("GET /v1/chains/test", "", True),
+        ("GET /metrics", "", True),
+        ("POST /v1/sql", '{"query": "SELECT 1"}', True),
+        ("POST /v1/chains/test/rpc", json.dumps(build_call("eth_getLogs", SWAP_FILTER)), True),
+        (
+            "POST /v1/chains/test/rpc?access_token=a",
+            json.dumps(build_call("eth_getLogs", SWAP_FILTER)),
+            False,
+        ),
+        (
+            "POST /v1/chains/test/rpc",
+            json.dumps([build_call("eth_getLogs"), build_call("eth_blockNumber")]),
+            False,
+        ),
+    ],
+)
+async def test_early_rejection_of_other_routes_equals_the_ordinary_one(
+    deployment, leader, monkeypatch, target, body, is_early
+):
+    monkeypatch.setattr(early_rejection, "ACTIVE_SECONDS", 600)
+    await leader.save_blocks(0, 100)
+    limited = f"Authorization: Bearer {await keys.create_key(deployment.store, 'a', 0.001, 1)}"
+    reader, writer = await open_connection(await deployment.start_server())
+    head = f"{target} HTTP/1.1\r\nHost: x\r\n{limited}\r\nContent-Length: {len(body)}\r\n"
+
+    async def send_request(content):
+        writer.write(content)
+        return await read_response(reader)
+
+    for status in 200, 429:
+        assert (await send_request(build_request("to_block=9", limited)))[0] == status
+    ordinary = await send_request(f"{head}Origin: https://app.example\r\n\r\n{body}".encode())
+    response = await send_request(f"{head}\r\n{body}".encode())
+
+    assert (response[0], response[2]) == (ordinary[0], ordinary[2])
+    assert ("Server" in ordinary[1], "Server" in response[1]) == (True, not is_early)
+    writer.close()
+
+
+def test_rejections_raise_the_load_of_their_client(tmp_path):
+    ledger = Ledger(tmp_path)
+    for _ in range(100):
+        ledger.count_rejection(1)
+
+    assert ledger.get_load(1, time.time()) > ledger.get_load(2, time.time()) == 0
 
 
 async def test_slow_store_gets_few_lookups_and_the_others_are_refused(deployment, leader, monkeypatch):

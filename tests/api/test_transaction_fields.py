@@ -23,6 +23,7 @@ from chainfill.metastore.stored_config import apply_config
 from chainfill.metastore.timestamp_requests import receive_timestamp_requests
 from chainfill.model.config.derived import TRANSACTION_FIELDS
 from chainfill.model.transactions.rows import build_schema
+from chainfill.query.snapshots import ChainReader
 from chainfill.query.transactions import scans
 from chainfill.storage.derived_pages import write_pages
 from tests.api import scripted_leader
@@ -267,3 +268,54 @@ async def test_exports_and_sql(server, leader):
             totals[address] = fees + int(gas_used) * int(price), values + int(value)
         rows = (await run_sql(server, query))["rows"]
         assert rows == [[address, *map(str, sums)] for address, sums in sorted(totals.items())]
+
+
+async def test_stream_at_the_head_requests_the_transactions_that_the_leader_has_skipped(
+    server, leader, deployment
+):
+    subscriber = await server.subscribe(from_block=105)
+    await subscriber.read_until("heartbeat", to_block=110)
+
+    await leader.mine_blocks(3)
+
+    async with asyncio.timeout(60):
+        async for request in receive_timestamp_requests(deployment.store, leader.definition.key):
+            if request.blocks[0] == 111:
+                break
+    await save_transactions(leader, 111, 113)
+    await subscriber.read_until("events", to_block=113)
+    assert subscriber.events == list_events(leader, 105)
+
+
+@pytest.mark.parametrize("output_format", ["json", "csv"])
+async def test_sql_at_latest_waits_for_one_block_while_the_frontier_trails(
+    server, leader, monkeypatch, output_format
+):
+    async def advance_chain(reader, *arguments):
+        """Each wait ends with the fields of the last block, and with a new block that lacks its own."""
+        await save_transactions(leader, number := len(leader.branches) - 1, number)
+        await leader.mine_blocks(1)
+        await reader.replica.synchronize()
+        wait_counts.append(1)
+        return len(wait_counts) < 4 and await wait_for_timestamps(reader, *arguments)
+
+    wait_counts, wait_for_timestamps = [], ChainReader.wait_for_timestamps
+    monkeypatch.setattr(ChainReader, "wait_for_timestamps", advance_chain)
+    await save_transactions(leader, 60, 69)
+    await leader.mine_blocks(1)
+    await server.wait_for_status(watermark=111)
+    # An export sends its first rows before the scan reaches the last block.
+    query = "SELECT block_number, transaction_gas_used FROM Pool_Swap, range(2000)"
+    if output_format == "json":
+        query = "SELECT max(block_number), sum(transaction_gas_used) FROM Pool_Swap"
+
+    body = {"query": query, "timeout": 120, "format": output_format}
+    async with server.request("/v1/sql", method="POST", body=body) as response:
+        assert response.status == 200
+        content = await response.read()
+
+    if output_format == "json":
+        assert json.loads(content)["rows"][0][0] == 111
+    else:
+        assert content.count(b"\n") == 1 + 2000 * len(leader.list_events(0, 111, ["Pool"]))
+    assert len(wait_counts) == 1

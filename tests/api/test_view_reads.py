@@ -124,7 +124,8 @@ def test_overload_rejects_a_read_of_a_view_before_it_is_parsed(path, route):
     context = Mock()
     context.access.find_quota_error.return_value = None
     (rejecter := EarlyRejecter(context))._end_time = math.inf
-    response = rejecter.find_rejection(f"GET /v1/chains/test/{path} HTTP/1.1\r\n\r\n".encode(), Mock())
+    head = f"GET /v1/chains/test/{path} HTTP/1.1\r\n\r\n".encode()
+    response = rejecter.find_rejection(head, len(head), Mock())
     assert (response or b"").startswith(b"HTTP/1.1 503") == bool(route)
     routes = [call.args[0] for call in context.metrics.record_response.call_args_list]
     assert routes == [f"/v1/chains/{{chain}}/{route}"] * bool(route)

@@ -265,3 +265,17 @@ async def test_queue_refuses_on_arrival_what_its_recent_rate_cannot_serve(monkey
     for waiter in waiters:
         waiter.cancel()
     await asyncio.wait(waiters)
+
+
+async def test_burst_of_a_new_client_does_not_delay_a_known_light_one(monkeypatch):
+    monkeypatch.setattr(cpu_scheduler, "SHARED_SLICE_SECONDS", 0)
+    monkeypatch.setattr(cpu_scheduler, "STARVATION_SECONDS", 60)
+    scheduler, order = CpuScheduler(), []
+
+    async def record_start(name):
+        order.append(name)
+
+    accounts = [*(Account("new", 0.0) for _ in range(200)), Account("light", 0.003)]
+    await asyncio.gather(*(scheduler.run(account, record_start(account.client)) for account in accounts))
+
+    assert order.index("light") < 10

@@ -365,6 +365,23 @@ def test_updated_at_stays_until_every_table_has_reached_to_block(copy, chain, in
             assert (row["updated_at"] == update_time) == (missing_block_count == 0)
 
 
+def test_updated_at_follows_a_table_that_always_trails(copy, chain, indexer):
+    copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+    copy.kill_sinks()
+    with open_connection(copy.server.url) as connection:
+        schema, times = ChainSchema(connection, "main"), []
+        update = FeedClient(indexer.api.url, None, "main", False).fetch_update(schema.cursor, False)
+        for index in range(4):
+            update.to_block, update.is_current = chain.head_block + index + 2, True
+            with schema.open_transaction(update.tables):
+                schema.save_watermarks(dict.fromkeys(schema.list_tables(), update.to_block - 2))
+            times.append(schema.read_time())
+            schema.save_update_time(update, times[-1])
+
+    assert copy.run_query("SELECT updated_at FROM chainfill.chains") == [{"updated_at": times[1]}]
+
+
 def test_renamed_system_column_does_not_collide_with_an_argument(testbed, copy, chain):
     chain.add_log(7, build_log(CONTRACT, "Pair(uint8,uint8)", types=["uint8", "uint8"], values=[1, 2]))
     config = build_config(chain, ["Pair(uint8 xmin, uint8 xmin_argument)"])

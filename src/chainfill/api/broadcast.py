@@ -33,6 +33,8 @@ from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 
 MAX_PROMPT_MEMBERS = 256
 """A larger group gets `finalized` messages with the next heartbeat, which saves a write for each member."""
+MAX_FIELD_DELAY_SECONDS = 2.0
+"""Then the members read by themselves, which has the leader fetch the transaction fields that they lack."""
 STATUS_SECONDS = 0.8 * HEARTBEAT_SECONDS
 STATUS_PAUSE_SECONDS = 0.001
 """Between slices of status messages, while those would still be sent within `STATUS_SECONDS`. A loop that is
@@ -174,13 +176,19 @@ class _Group:
     async def _follow_chain(self) -> None:
         """New events go first. Status messages use the time between blocks, and a slice after each."""
         sent_version: Hashable = None
-        start_time, member_count = 0.0, 0
+        start_time, member_count, progress_time = 0.0, 0, time.monotonic()
         while self._members and self._start_slice():
             version, snapshot = self._feed.version, self._reader.get_active_snapshot()
             assert snapshot is not None
             last_block = get_last_block(self._reader, snapshot, self._finalized_only)
-            if last_block is not None and self._is_joined:
+            if last_block is not None and last_block > self._complete_block and self._is_joined:
                 last_block = find_joinable_block(snapshot, self._complete_block + 1, last_block)
+                if last_block > self._complete_block:
+                    progress_time = time.monotonic()
+                elif time.monotonic() > progress_time + MAX_FIELD_DELAY_SECONDS:
+                    return
+            else:
+                progress_time = time.monotonic()
             if last_block is None or last_block <= self._complete_block:
                 self._snapshot = snapshot
             elif not (await self._send_blocks(snapshot, last_block) and self._start_slice()):

@@ -10,14 +10,17 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from chainfill.api.admission.ledger import LedgerAccount
+from chainfill.api.admission.route_kinds import (
+    CHANGES_ROUTE,
+    MAX_LIGHT_RPC_BYTES,
+    RPC_ROUTE,
+    STATUS_ROUTES,
+    STREAM_ROUTE,
+    is_light_message,
+)
 from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST, Context
 from chainfill.api.early_rejection import RejectingProtocol
-from chainfill.api.jsonrpc.calls import (
-    MAX_LIGHT_RPC_BYTES,
-    WATCH_START_METHODS,
-    is_light_message,
-    refuse_calls,
-)
+from chainfill.api.jsonrpc.calls import WATCH_START_METHODS, refuse_calls
 from chainfill.api.responses import (
     COMMON_HEADERS,
     IDLE_TIMEOUT_SECONDS,
@@ -39,17 +42,7 @@ logger = logging.getLogger(__name__)
 
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
-STATUS_ROUTES = frozenset(
-    {
-        *("/metrics", "/v1/chains", "/v1/cluster", "/v1/overview"),
-        *(f"/v1/chains/{{chain}}{suffix}" for suffix in ("", "/sources", "/activity")),
-    }
-)
-CHANGES_ROUTE = "/v1/chains/{chain}/changes"
-"""It has a sink's rollbacks, so it waits under overload. So do streams: `EventSource` gives up at a 503."""
 REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)
-STREAM_ROUTE = "/v1/chains/{chain}/stream"
-RPC_ROUTE = "/v1/chains/{chain}/rpc"
 EXPOSED_HEADERS = (
     "Retry-After, Chainfill-To-Block, Chainfill-To-Blocks, Chainfill-Watermark, Chainfill-Config-Version"
 )

@@ -11,14 +11,17 @@ import msgspec
 from chainfill.api.context import Chain, Context
 from chainfill.api.sql_catalog import AnyTable, SqlCatalog, TableSelection, list_union_names
 from chainfill.api.union_fields import UnionFields
+from chainfill.metastore.derived import get_timeline, get_transaction_spec
 from chainfill.metastore.manifest import RecordKind
-from chainfill.model.config.model import ChainDefinition
+from chainfill.metastore.timestamp_requests import TimestampRequest
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.bulk.launcher import get_sql_limits
 from chainfill.query.derived_tables.children_table import ChildrenTable
 from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import (
     IncompleteRangeError,
     InvalidRequestError,
+    MissingDerivedRowsError,
     MissingTimestampsError,
     QueryError,
     UnavailableError,
@@ -37,6 +40,8 @@ PRIORITY_CPU_SECONDS = 0.25
 """An engine that has used this much runs at a lower priority than those of short queries."""
 MAX_OPEN_SCANS = 64
 """Each holds some partitions in the memory of this process."""
+MAX_TRAILING_BLOCKS = 256
+"""The leader fetches the transaction fields of blocks this close to the watermark without a request."""
 
 OutputFunction = Callable[["SqlSession", bytes], Awaitable[None]]
 
@@ -51,10 +56,32 @@ class ChainNotReadyError(Exception):
         self.cause = cause
 
 
+def _check_newest_fields(chain: Chain, pinned: PinnedRange, column_names: Sequence[str]) -> None:
+    """An export cannot wait once it has begun, and the fields of a new block follow its logs by a moment."""
+    snapshot = pinned.snapshot
+    spec = get_transaction_spec(snapshot.definition)
+    if spec is None or not any(
+        f"transaction_{name}" in column_names for name in spec.identity.transaction_fields
+    ):
+        return
+    first_block = max(spec.start_block, (snapshot.watermark or 0) - MAX_TRAILING_BLOCKS)
+    gaps = get_timeline(snapshot.derived, spec).list_gaps(first_block, pinned.last_block)
+    if first_block <= pinned.last_block and gaps and gaps[-1][0] > first_block:
+        request = TimestampRequest(gaps[-1], timeline_key=spec.key)
+        raise ChainNotReadyError(chain, MissingDerivedRowsError(request, snapshot.watermark, is_call=False))
+
+
 class SqlSession:
     def __init__(
-        self, context: Context, catalog: SqlCatalog, range_requests: dict[Chain, RangeRequest]
+        self,
+        context: Context,
+        catalog: SqlCatalog,
+        range_requests: dict[Chain, RangeRequest],
+        max_tagged_blocks: dict[Chain, int],
     ) -> None:
+        """The runs of one request share `max_tagged_blocks`, so that a wait for derived rows ends."""
+        self._max_tagged_blocks = max_tagged_blocks
+        self._awaits_first_output = False
         self.pins: dict[Chain, PinnedRange] = {}
         self._context = context
         self._catalog = catalog
@@ -73,6 +100,7 @@ class SqlSession:
         self, request: messages.QueryRequest, send_output: OutputFunction | None = None
     ) -> messages.Result:
         """Cancelling this ends the query's processes. An export needs `send_output`."""
+        self._awaits_first_output = send_output is not None
         connect = partial(self._context.bulk_launcher.connect, Role.EXPORT if send_output else Role.ENGINE)
         try:
             async with connect_sandbox(
@@ -91,7 +119,9 @@ class SqlSession:
         chain, request = error.chain, self._range_requests[error.chain]
         if not isinstance(error.cause, MissingTimestampsError):
             await chain.reader.pin(request, self._selections[chain])
-        elif not await chain.reader.wait_for_timestamps(self.pins[chain], request.deadline):
+            return
+        self._max_tagged_blocks |= {item: pinned.last_block for item, pinned in self.pins.items()}
+        if not await chain.reader.wait_for_timestamps(self.pins[chain], request.deadline):
             raise error.cause
 
     async def confirm_branches(self) -> None:
@@ -139,6 +169,7 @@ class SqlSession:
                             answer = await self._read_scan(message.scan_id)
                         case messages.Output() if send_output:
                             timeout.reschedule(None)
+                            self._awaits_first_output = False
                             await send_output(self, message.content)
                     if send_output or timeout.when() is None:
                         timeout.reschedule(loop.time() + timeout_seconds)
@@ -181,6 +212,7 @@ class SqlSession:
     async def _pin_chain(self, chain: Chain) -> PinnedRange:
         if chain not in self.pins:
             await chain.wait_for_reported_state()
+            self._selections[chain].max_tagged_block = self._max_tagged_blocks.get(chain, MAX_BLOCK)
             try:
                 request = replace(self._range_requests[chain], timeout=0)
                 self.pins[chain] = await chain.reader.pin(request, self._selections[chain])
@@ -208,6 +240,8 @@ class SqlSession:
         scans: Sequence[messages.Scan | messages.NarrowInput] = request.inputs or [request]
         for scan in scans:
             await self._union_fields.check_scan(tables[scan.table], scan.columns)
+            if self._awaits_first_output and time.monotonic() < self._range_requests[chain].deadline:
+                _check_newest_fields(chain, pinned, scan.columns)
         return chain, pinned, tables[request.table]
 
     async def _read_direct_scan(self, request: messages.Scan) -> Sequence[Buffer]:

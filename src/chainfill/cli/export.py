@@ -188,7 +188,7 @@ def _download_result(url: str, api_key: str | None, body: dict[str, Any], file: 
         if error["code"] == "reorg":
             if (reorg_count := reorg_count + 1) > MAX_REORG_RETRIES:
                 raise ApiRequestError("The branch changed during each attempt. Use --to-block finalized.")
-        elif "missing_timestamp_block" in error and time.monotonic() < deadline:
+        elif any(name.startswith("missing_") for name in error) and time.monotonic() < deadline:
             time.sleep(1)
         else:
             raise ApiRequestError(error["message"], error["code"])

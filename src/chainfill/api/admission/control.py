@@ -126,10 +126,12 @@ class AdmissionControl:
         """Return whether a new lookup or status request of `client` would be rejected."""
         load = self.ledger.get_load(client.slot, time.time())
         if is_status:
-            return self.scheduler.is_full(load) or self.statuses.is_full(Ticket(client.name, load))
+            return self.scheduler.is_full(client.name, load) or self.statuses.is_full(
+                Ticket(client.name, load)
+            )
         return (
             self._is_rejected_by_holder(load)
-            or self.scheduler.is_full(load)
+            or self.scheduler.is_full(client.name, load)
             or self._lookups.is_full(Ticket(client.name, load))
         )
 

@@ -9,6 +9,8 @@ from chainfill.api.auth.access import CLIENT_SLOT_COUNT, Client
 from chainfill.api.shared_memory import map_shared_file
 from chainfill.runtime.fairness.accounts import LOAD_WINDOW_SECONDS, Account, compute_cost
 
+REJECTION_SECONDS = 0.0005
+"""About the CPU time of a lookup. A burst of rejections then ranks a client as the answers would have."""
 COUNTER_COUNT = 4
 REQUESTS, REJECTIONS, CPU_SECONDS, BYTES = range(COUNTER_COUNT)
 """Offsets in a slot's counters, in the order of the fields of `Usage`."""
@@ -41,7 +43,11 @@ class Ledger:
         self.counters[slot][REQUESTS] += 1
 
     def count_rejection(self, slot: int) -> None:
+        """It adds to the load, so that a client which keeps asking stays behind those that do not."""
         self.counters[slot][REJECTIONS] += 1
+        now = time.time()
+        load = self.get_load(slot, now) + REJECTION_SECONDS / LOAD_WINDOW_SECONDS
+        self._loads[slot], self._update_times[slot] = load, now
 
 
 class LedgerAccount(Account):

@@ -49,7 +49,6 @@ MAX_BATCH_RESULTS = 5 * MAX_RESULTS
 MAX_DATA_BYTES = 64 << 20
 """Of the logs of one call. A batch that has returned as much refuses its remaining calls."""
 
-MAX_LIGHT_RPC_BYTES = 64 << 10
 WATCH_START_METHODS = ("eth_blockNumber", "eth_newFilter")
 HTTP_METHODS = (
     "eth_getLogs, eth_newFilter, eth_getFilterChanges, eth_getFilterLogs, eth_uninstallFilter, "
@@ -115,11 +114,6 @@ def _parse_message(data: bytes) -> tuple[list[_Call | _Reply], bool]:
         except msgspec.ValidationError as error:
             calls.append(create_error_reply(None, INVALID_REQUEST, f"Invalid request: {error}"))
     return calls, isinstance(body, list)
-
-
-def is_light_message(data: bytes) -> bool:
-    """Calls that read no logs wait under overload. If one fails, viem polls by block number for good."""
-    return 0 < len(data) <= MAX_LIGHT_RPC_BYTES and (b"eth_newFilter" in data or b"eth_get" not in data)
 
 
 def _encode_replies(replies: list[_Reply], is_batch: bool) -> bytes | None:

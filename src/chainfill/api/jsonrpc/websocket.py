@@ -11,9 +11,10 @@ import msgspec
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
 from chainfill.api.admission.ledger import LedgerAccount
+from chainfill.api.admission.route_kinds import is_light_message
 from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import CONTEXT, OPEN_REQUEST
-from chainfill.api.jsonrpc.calls import Batch, is_light_message, refuse_calls
+from chainfill.api.jsonrpc.calls import Batch, refuse_calls
 from chainfill.api.jsonrpc.criteria import load_criteria
 from chainfill.api.jsonrpc.log_watch import LogWatch, start_watch
 from chainfill.api.jsonrpc.objects import FilterObject

@@ -6,7 +6,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from chainfill.api.context import CONTEXT, Context
+from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.parameters import MAX_TIMEOUT_SECONDS, check_no_parameters
 from chainfill.api.responses import create_json_response
 from chainfill.api.sql_catalog import SqlCatalog
@@ -123,8 +123,9 @@ class SqlService:
     ) -> tuple[SqlSession, messages.Result]:
         chains = [chain for name, chain in self._context.chains.items() if body.chain in (None, name)]
         range_requests = {chain: body.create_range_request(chain.name) for chain in chains}
+        max_tagged_blocks: dict[Chain, int] = {}
         while True:
-            session = SqlSession(self._context, self._catalog, range_requests)
+            session = SqlSession(self._context, self._catalog, range_requests, max_tagged_blocks)
             try:
                 async with (self._export_queue if export else self._queue).acquire(get_ticket()):
                     return session, await session.run_query(query, export.send_content if export else None)

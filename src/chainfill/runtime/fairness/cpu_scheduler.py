@@ -8,12 +8,14 @@ and a request that has used its time slice waits in a backlog for the next.
 import asyncio
 import time
 import types
+from collections import Counter
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, NamedTuple, TypeVar
 
-from chainfill.runtime.fairness.accounts import Account, current_account
+from chainfill.runtime.fairness.accounts import LOAD_WINDOW_SECONDS, Account, current_account
 from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.fair_queue import decrement_count
 
 TIME_SLICE_SECONDS = 0.001
 SHARED_SLICE_SECONDS = TIME_SLICE_SECONDS
@@ -22,6 +24,7 @@ SHORT_REQUEST_SECONDS = 0.006
 """A request is not preempted before it has used this much, so that few are half done. Beyond it, each
 doubling lowers its priority as a doubling of its client's load does."""
 MAX_DEMOTION = 8
+WAITING_REQUEST_LOAD = SHORT_REQUEST_SECONDS / LOAD_WINDOW_SECONDS
 IDLE_ITERATIONS = 3
 """Between time slices. A new request takes as many loop iterations from its socket to the scheduler."""
 ENTRIES_PER_GRANT = 8
@@ -48,6 +51,7 @@ class _Waiter(NamedTuple):
 class CpuScheduler:
     def __init__(self) -> None:
         self._backlog: Backlog[_Waiter] = Backlog()
+        self._waiting_counts: Counter[str] = Counter()
         self._is_dispatching = False
         self._idle_count = 0
         self._grant_count = 0
@@ -76,8 +80,14 @@ class CpuScheduler:
             account.charge(seconds := time.thread_time() - start_time)
             self._slice_seconds += seconds
 
-    def is_full(self, load: float) -> bool:
-        return self._backlog.length > 0 and self._backlog.is_full(get_level(load), time.monotonic())
+    def is_full(self, client: str, load: float) -> bool:
+        return self._backlog.length > 0 and self._backlog.is_full(
+            self._get_level(client, load), time.monotonic()
+        )
+
+    def _get_level(self, client: str, load: float) -> int:
+        """Waiting requests count as load, or a new client's burst would be ahead of every known client."""
+        return get_level(load + self._waiting_counts.get(client, 0) * WAITING_REQUEST_LOAD)
 
     async def run(
         self, account: Account, coroutine: Coroutine[Any, Any, Result], can_reject: bool = True
@@ -90,7 +100,7 @@ class CpuScheduler:
         try:
             if self.has_time_left:
                 self._schedule_dispatch()
-            elif (can_reject and self.is_full(account.load)) or not await self._request_slice(
+            elif (can_reject and self.is_full(account.client, account.load)) or not await self._request_slice(
                 account, can_reject
             ):
                 raise OverloadedError
@@ -129,7 +139,8 @@ class CpuScheduler:
 
     def _request_slice(self, account: Account, can_reject: bool) -> asyncio.Future[bool]:
         waiter = _Waiter(account.client, asyncio.get_running_loop().create_future(), can_reject)
-        level = get_level(account.load)
+        level = self._get_level(account.client, account.load)
+        self._waiting_counts[account.client] += 1
         demotion = min(int(account.total_cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
         self._backlog.add(Entry(waiter, level, level + demotion, time.monotonic()))
         self._schedule_dispatch()
@@ -167,6 +178,7 @@ class CpuScheduler:
             if client in clients or (clients and entry.priority > first_priority + MAX_BATCH_PRIORITY_GAP):
                 return
             self._backlog.remove(entry)
+            decrement_count(self._waiting_counts, client)
             if grant.cancelled():
                 continue
             is_late = can_reject and now - entry.arrival_time > MAX_START_DELAY_SECONDS

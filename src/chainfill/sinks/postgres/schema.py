@@ -7,6 +7,7 @@ an older snapshot, and a new table would lose the user's indexes, views and gran
 import contextlib
 import copy
 import hashlib
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from typing import Any, NamedTuple, Self, cast
@@ -25,6 +26,7 @@ Connection = psycopg.Connection[tuple[Any, ...]]
 MAX_IDENTIFIER_BYTES = 63
 SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
 _POSITION_COLUMNS = "block_number, transaction_index, log_index"
+MAX_UNREACHED_UPDATES = 1024
 SETUP_LOCK_ID = int.from_bytes(b"chainfil")
 _TRANSACTION_SETTINGS = """
 SET LOCAL TimeZone = 'UTC';
@@ -170,6 +172,8 @@ class ChainSchema:
     def __init__(self, connection: Connection, chain: str) -> None:
         self._connection = connection
         self._chain = convert_name(chain)
+        self._update_times: deque[tuple[int, datetime]] = deque(maxlen=MAX_UNREACHED_UPDATES)
+        """The `to_block` and the time of the updates that some table trails, as one of calls always may."""
         with begin_transaction(connection):
             connection.execute("SELECT pg_advisory_xact_lock(%s)", [SETUP_LOCK_ID])
             _create_schema(connection, "chainfill")
@@ -360,12 +364,25 @@ class ChainSchema:
         self.cursor = update.cursor
 
     def save_update_time(self, update: ChainUpdate, time: datetime) -> None:
-        """`updated_at` stays while a table lacks blocks, or has unconfirmed ones above `to_block`."""
-        confirmed_block = NO_WATERMARK if update.to_block is None else update.to_block
-        if update.is_current and all(table.watermark == confirmed_block for table in self._tables.values()):
+        """Save the time of the last update whose `to_block` every table has reached.
+
+        `updated_at` stays while the chain is not current, or a table has unconfirmed blocks.
+        """
+        times, confirmed_block = (
+            self._update_times,
+            NO_WATERMARK if update.to_block is None else update.to_block,
+        )
+        if not update.is_current or any(table.changed_blocks for table in update.tables):
+            times.clear()
+        watermarks = [table.watermark for table in self._tables.values()] or [confirmed_block]
+        if not update.is_current or max(watermarks) > confirmed_block:
+            return
+        times.append((confirmed_block, time))
+        reached_times = [times.popleft()[1] for _ in range(len(times)) if times[0][0] <= min(watermarks)]
+        if reached_times:
             self._connection.execute(
                 "UPDATE chainfill.cursors SET updated_at = %s WHERE chain = %s AND fencing_token = %s",
-                [time, self._chain, self.fencing_token],
+                [reached_times[-1], self._chain, self.fencing_token],
             )
 
     def _identify(self, name: str) -> Identifier:
