@@ -140,6 +140,8 @@ class VerificationTask(Struct, frozen=True):
     """Between the reports of a task that is not in the background."""
     has_excluded_endpoint: bool = False
     """`limits` lacks an endpoint that may have the blocks, and so may have caused their marks."""
+    confirms_timestamps: bool = False
+    """The recheck compares a stored timestamp with its header if the endpoint's logs have none."""
     searches_history: bool = False
     """The recheck first finds out whether its endpoint has pruned blocks since the backfill."""
     is_repair_pending: bool = False

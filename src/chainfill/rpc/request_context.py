@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Self
 
 import msgspec
@@ -38,6 +39,8 @@ __all__ = ["Call", "CallResult", "RequestContext", "wait_before_retry"]
 
 MAX_REDACTED_LENGTH = 10_000
 MAX_BACKOFF = 2.0
+MAX_BACKEND_TRIALS = 8
+_MISSING_BLOCK_OUTCOMES = Outcome.PRUNED, Outcome.UNKNOWN_BLOCK
 MAX_OWN_RETRY_AFTER = 1.0
 """The pool enforces longer delays, per endpoint, so that the retry can go to another one."""
 PROBE_TIMEOUT_HEDGE_DELAYS = 2
@@ -226,21 +229,29 @@ class RequestContext:
                 call,
                 failure,
                 start_time,
-                self._send_trial if failure.outcome is Outcome.TIMEOUT else self._send_hedged_trial,
+                partial(self._send_search_trial, failure.outcome),
                 self._report_limit,
                 self.limits.has_omitted_logs,
             )
         )
 
-    async def _send_hedged_trial(self, calls: Sequence[Call]) -> CallResult | None:
+    async def _send_search_trial(self, searched_outcome: Outcome, calls: Sequence[Call]) -> CallResult | None:
+        """A backend that lacks the block says nothing about the size of the request."""
+        send_trial = self._post_trial if searched_outcome is Outcome.TIMEOUT else self._post_hedged_trial
+        for _ in range(1 if searched_outcome in _MISSING_BLOCK_OUTCOMES else MAX_BACKEND_TRIALS):
+            result = await send_trial(calls)
+            if result.failure is None or result.failure.outcome not in _MISSING_BLOCK_OUTCOMES:
+                break
+        return None if result.failure else result
+
+    async def _post_hedged_trial(self, calls: Sequence[Call]) -> CallResult:
         """All requests with the same error wait for the search, so a trial that hangs is repeated."""
         hedger = self._transport.hedgers[self.endpoint, (calls[0].method, len(calls) > 1)]
-        result = await hedger.run_request(
+        return await hedger.run_request(
             self._post_trial(calls),
             lambda: self._post_trial(calls),
             lambda result: result.failure is None or result.failure.outcome is not Outcome.TIMEOUT,
         )
-        return None if result.failure else result
 
     async def _send_trial(self, calls: Sequence[Call]) -> CallResult | None:
         result = await self._post_trial(calls)

@@ -60,11 +60,22 @@ class BlockTimestamps:
     def add_logs(self, logs: LogBatch) -> None:
         self._parts.append(_list_timestamps(logs))
 
-    def find_differing_blocks(self, logs: LogBatch) -> list[int]:
-        """Return the blocks in which one of the sorted `logs` has another known timestamp."""
+    def list_unconfirmed(self, logs: LogBatch) -> list[tuple[int, int]]:
+        """Return the block and the stored timestamp where one of the sorted `logs` has none."""
+        if not len(blocks := logs.block_number[logs.block_timestamp == 0]):
+            return []
+        self._merge_parts()
+        pairs = self._pairs[:, slice(*self._pairs[0].searchsorted((blocks[0], blocks[-1] + 1)))]
+        return sorted(set(zip(*pairs[:, np.isin(pairs[0], blocks)].tolist(), strict=True)))
+
+    def _merge_parts(self) -> None:
         if self._parts:
             pairs, self._parts = np.concatenate([self._pairs, *self._parts], axis=1), []
             self._pairs = pairs.take(pairs[0].argsort(kind="stable"), axis=1)
+
+    def find_differing_blocks(self, logs: LogBatch) -> list[int]:
+        """Return the blocks in which one of the sorted `logs` has another known timestamp."""
+        self._merge_parts()
         blocks, timestamps = _list_timestamps(logs)
         if not len(blocks):
             return []

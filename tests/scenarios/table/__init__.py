@@ -16,6 +16,7 @@ from tests.scenarios.table import (
     omissions,
     portal,
     pruning,
+    recovery,
     reported,
     second_read,
     verification,
@@ -40,6 +41,7 @@ _MODULES = (
     argument_filters,
     false_logs,
     first_read,
+    recovery,
 )
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))

@@ -136,6 +136,29 @@ ROWS = [
     ),
     *(
         Scenario(
+            f"timestamps_are_wrong_beside_logs_without_one{name}",
+            EXACT,
+            [
+                Alter(lambda log, _: log.block % 100 == 53, {"blockTimestamp": "0x6553f100"}),
+                RANGE_CAP,
+            ],
+            Chain(3_000, own=range(3, 2_900, 10)),
+            variants=WITH_ROOT,
+            endpoint_options=NO_BLOCK_CHECK,
+            other_endpoints=[
+                Endpoint(Alter(match_all, {"blockTimestamp": None}), RANGE_CAP, *faults, **NO_BLOCK_CHECK)
+            ],
+            chain_options=RECHECK_REQUIRED,
+            compares_timestamps=True,
+            timeout_seconds=120,
+        )
+        for name, faults in (
+            ("", []),
+            ("_of_an_endpoint_that_starts_late", [During(Stage.BACKFILL, Delay(1, Route.LOGS), seconds=5)]),
+        )
+    ),
+    *(
+        Scenario(
             f"only_old_blocks_have_logs_and_no_{name}_has_the_hash_of_its_header",
             EXACT,
             [Alter(match_all, format_foreign_hash, Route.DATA), *faults],

@@ -80,6 +80,7 @@ async def admit_endpoint(
             report.finding, report.history = await probe.find_fault(), probe.history
             probe.history.has_block_receipts = reader.has_block_receipts
             probe.history.has_exact_blooms = reader.has_exact_blooms
+            report.lacks_timestamps = probe.lacks_timestamps
     if client.has_skipped_calls:
         raise client.build_error(PAUSE_MESSAGE)
     if (finding := report.finding) is not None and finding.history_start:
@@ -122,6 +123,10 @@ class _HistoryProbe:
         self._windows: list[Window] = []
         self._logs = LogBatch.empty()
         """Of all `_windows`."""
+
+    @property
+    def lacks_timestamps(self) -> bool:
+        return any(window.logs and not window.logs.block_timestamp.all() for window in self._windows)
 
     async def find_fault(self) -> Finding | None:
         reader, history, client = self._reader, self.history, self._reader.client

@@ -1,5 +1,6 @@
 """Reads one block by every route of one endpoint."""
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -37,16 +38,24 @@ class BlockRoutes(NamedTuple):
 
 
 async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], number: int) -> BlockRoutes:
-    header, by_range = await read_header(client, number), await query_by_range(client, filters, number)
-    if header is None:
-        return BlockRoutes(None, by_range)
-    [by_hash] = await query_by_hash(client, filters, [header])
+    """The header comes first, since a node that gets the block later would answer the others with `[]`."""
+    if (header := await read_header(client, number)) is None:
+        return BlockRoutes(None, await query_by_range(client, filters, number))
+    by_range, [by_hash], receipts = await asyncio.gather(
+        query_by_range(client, filters, number),
+        query_by_hash(client, filters, [header]),
+        _read_receipts(client, header),
+    )
+    shown = [item.logs for item in (by_range, by_hash) if item is not None]
+    return BlockRoutes(header, by_range, by_hash, receipts, await _count_transactions(client, header, shown))
+
+
+async def _read_receipts(client: EndpointClient, header: BlockHeader) -> VerifiedBlock:
     for _ in range(RECEIPT_ATTEMPTS):
         [receipts] = await fetch_verified_blocks(client, [header])
         if not isinstance(receipts.verdict, Mismatch):
             break
-    shown = [item.logs for item in (by_range, by_hash) if item is not None]
-    return BlockRoutes(header, by_range, by_hash, receipts, await _count_transactions(client, header, shown))
+    return receipts
 
 
 async def _count_transactions(client: EndpointClient, header: BlockHeader, shown: Sequence[LogBatch]) -> int:

@@ -76,6 +76,8 @@ class ChainEndpoints:
 
     def record_observation(self, state: EndpointState, observation: Observation, now: float) -> None:
         state.record_observation(observation, now)
+        if isinstance(observation, AdmissionReport) and observation.lacks_timestamps:
+            self._record_missing_timestamps(state)
         match observation:
             case ObservedProfile(profile) if not (state.wrong_chain_reason or state.exclusion_reason):
                 self.merge_profile(profile)
@@ -89,6 +91,12 @@ class ChainEndpoints:
                 self.stalls.pop(block_number, None)
                 if reason is not None:
                     self.stalls[block_number] = (reason, now)
+
+    def _record_missing_timestamps(self, state: EndpointState) -> None:
+        for other in self.endpoints:
+            if other is not state and not other.has_untimed_peer:
+                other.has_untimed_peer = True
+                self.limits_epoch += 1
 
     def _record_mixed_numbering(self) -> None:
         for state in self.endpoints:

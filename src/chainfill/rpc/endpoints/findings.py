@@ -1,7 +1,12 @@
 """What admission reports about an endpoint, and what permits tell their holders about it."""
 
+import math
+
 import msgspec
 from msgspec import Struct
+
+MIN_SHARD_BLOCKS = 100
+"""The distances between three unrelated boundaries have such a common divisor in under 1% of cases."""
 
 
 class ReferenceLog(Struct, frozen=True, array_like=True):
@@ -73,11 +78,22 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
 
     def clip_range(self, blocks: range, kept_block: int) -> range:
         """Return the part of `blocks` around `kept_block` that one query may have."""
-        boundaries = (self.first_block, *self.boundaries)
+        boundaries = (self.first_block, *self.boundaries, *self._infer_boundaries(kept_block))
         return range(
             max([blocks.start, *(boundary for boundary in boundaries if boundary <= kept_block)]),
             min([blocks.stop, *(boundary for boundary in boundaries if boundary > kept_block)]),
         )
+
+    def _infer_boundaries(self, number: int) -> tuple[int, ...]:
+        """Return those around block `number`, if three known ones show shards of one size.
+
+        Each boundary that a search finds has all served blocks fetched again.
+        """
+        if len(self.boundaries) < 3:
+            return ()
+        step = math.gcd(*(boundary - self.boundaries[0] for boundary in self.boundaries))
+        start = number - (number - self.boundaries[0]) % step
+        return (start, start + step) if step >= MIN_SHARD_BLOCKS else ()
 
     def combine(self, other: "Workaround") -> "Workaround":
         return Workaround(
@@ -149,6 +165,8 @@ class AdmissionReport(Struct, omit_defaults=True, tag=0):
     claim: int = 0
     """A random number with which a task asks to be the only one that tests a shape or a gap."""
     released_claim: int = 0
+    lacks_timestamps: bool = False
+    """The endpoint has served logs without one."""
 
     @classmethod
     def from_finding(cls, finding: Finding) -> "AdmissionReport":

@@ -35,6 +35,8 @@ EMPTY_RESPONSES_PER_ANSWER = 100
 RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
 REFUTING_COUNT_RATIO = 4
+OUTAGE_OMISSION_COUNT = 16
+"""In a row. An endpoint that omits half of the time has as many once in 65,000 responses."""
 
 
 class SavedOmissionStats(Struct):
@@ -68,6 +70,7 @@ class EndpointOmissionStats:
         self.unconfirmed_ranges = UnconfirmedRanges()
         self._nonempty_count = 0
         self._empty_count = 0
+        self._consecutive_omission_count = 0
         self._recent_omission_share = 0.0
         self._lag = 0
         self._lag_time = -math.inf
@@ -79,6 +82,11 @@ class EndpointOmissionStats:
     @property
     def is_new(self) -> bool:
         return self._nonempty_count < NEW_RESPONSE_COUNT
+
+    @property
+    def is_in_outage(self) -> bool:
+        """Whether it keeps omitting known logs, and has served no other log meanwhile."""
+        return self._consecutive_omission_count >= OUTAGE_OMISSION_COUNT
 
     def export_state(self) -> SavedOmissionStats:
         return SavedOmissionStats(
@@ -191,6 +199,7 @@ class EndpointOmissionStats:
 
     def _record_nonempty_responses(self, count: int) -> None:
         self._nonempty_count += count
+        self._consecutive_omission_count *= not count
         self._recent_omission_share *= (1 - RECENT_WEIGHT) ** count
         if not self.omission_count:
             self.unconfirmed_ranges.record_clean_answers(count)
@@ -205,6 +214,7 @@ class EndpointOmissionStats:
         if (self.omission_count + 1).bit_length() > self.omission_count.bit_length():
             self.admission.restart_sampling()  # No proof shows whether it also has a persistent fault.
         self.omission_count += 1
+        self._consecutive_omission_count += 1
         self._recent_omission_share = 1 - (1 - self._recent_omission_share) * (1 - RECENT_WEIGHT)
 
     def _record_lag(self, lag: int, now: float) -> None:

@@ -107,6 +107,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """The head of the slowest backend recently seen behind the URL."""
     has_mixed_numbering: bool = False
     """Responses about this chain have given one log different indexes."""
+    has_untimed_peer: bool = False
+    """Another endpoint's logs have no timestamps, so its recheck cannot confirm those of this one."""
     admission: Admission = field(default=Admission(), name="audit")
     check_allowance: CheckAllowance = CheckAllowance()
     profile: ChainProfile | None = None

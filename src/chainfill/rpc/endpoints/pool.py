@@ -102,6 +102,16 @@ def _rank_queues(chains: Iterable[ChainEndpoints]) -> list[tuple[ChainEndpoints,
     return [(chain, key) for _, chain, key in sorted(ranks, key=itemgetter(0))]
 
 
+def _is_last_resort(chain: ChainEndpoints, state: EndpointState) -> bool:
+    """Admission waits for an endpoint that returns no log at all, since its log index may only trail."""
+    has_no_log = (
+        state.has_history_probe
+        and state.trust.lowest_reference_log is None
+        and any(other.trust.lowest_reference_log for other in chain.endpoints)
+    )
+    return state.admission.is_last_resort or state.trust.is_in_outage or has_no_log
+
+
 def _describe_missing_history(state: EndpointState) -> str:
     finding = state.history_finding
     assert finding is not None
@@ -457,7 +467,7 @@ class EndpointPool:
                 healthy |= (state.is_healthy and not is_overdue) << index
                 unsuitable |= (request.priority < state.history_start) << index
                 unsuitable |= (request.is_topic_scan and state.requires_address) << index
-                unsuitable |= (request.is_log_query and state.admission.is_last_resort) << index
+                unsuitable |= (request.is_log_query and _is_last_resort(chain, state)) << index
         if not eligible and request.is_log_query and request.priority < request.last_block:
             # One endpoint may have only the first of the blocks, and another only the rest.
             return self._select_endpoints(

@@ -2,12 +2,12 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import MAX_BLOCK, Endpoint
 from chainfill.rpc.endpoints.check_budget import CheckBudget
-from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, Finding, get_lowest_limit
+from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, Finding, Workaround, get_lowest_limit
 from chainfill.rpc.endpoints.limits import EndpointCaps
 from chainfill.rpc.endpoints.observations import (
     AddressRequired,
@@ -50,6 +50,8 @@ MAX_AWAITED_ADMISSION_SECONDS = 10.0
 """After this long, a request that prefers the endpoint goes to an admitted one instead."""
 FINDING_LIFETIME = 600.0
 """A finding is tested again after this long, or after `HISTORY_PROBE_INTERVAL` if it holds the chain up."""
+CALLS_PER_RETEST = 1_000
+"""A workaround that makes queries more costly holds the chain up once the endpoint has had this many."""
 IDLE_SECONDS = 0.01
 """Beyond its own share of the rate, the head gets the calls that the backfill leaves unused for this long."""
 
@@ -74,7 +76,7 @@ class EndpointState:
         self._check_budget = CheckBudget()
         self.profile: ChainProfile | None = None
         self.call_counts: Counter[tuple[str, CallPurpose]] = Counter()
-        self.has_alternative = False
+        self.has_alternative = self.has_untimed_peer = False
         self.exclusion_reason: str | None = None
         self.mismatch: str | None = None
         """How it has contradicted the stored branch. The next leader's network guard starts from this."""
@@ -83,6 +85,8 @@ class EndpointState:
         """One has ended in this term."""
         self._finding_times: dict[Finding, float] = {}
         """When each was last found or tested in this term."""
+        self._retest_call_count = 0
+        """`_call_count` when a finding was last found or tested."""
         self.admission_start_time = math.inf
         """Of the first probe of the history since the last one that has ended."""
         self.is_paused = False
@@ -140,14 +144,22 @@ class EndpointState:
         """`is_needed` tells that a request waits for blocks that no endpoint can serve."""
         due = []
         for finding in self.admission.findings:
-            reads_blocks = finding.workaround is not None and finding.workaround.reads_blocks
-            is_urgent = reads_blocks or (is_needed and finding.history_start > 0)
+            workaround = finding.workaround or Workaround()
+            # An intermittent fault may pass a test by chance, and would then have all blocks fetched again.
+            is_costly = (
+                (workaround.max_range is not None or workaround.changes_filter)
+                and not finding.is_intermittent
+                and self._call_count >= self._retest_call_count + CALLS_PER_RETEST
+            )
+            is_urgent = workaround.reads_blocks or is_costly or (is_needed and finding.history_start > 0)
             lifetime = HISTORY_PROBE_INTERVAL if is_urgent else FINDING_LIFETIME
             if now - self._finding_times.setdefault(finding, now - HISTORY_PROBE_INTERVAL) >= lifetime:
                 due.append(finding)
         return tuple(due)
 
-    def renew_findings(self, findings: Iterable[Finding], now: float) -> None:
+    def renew_findings(self, findings: Sequence[Finding], now: float) -> None:
+        if findings:
+            self._retest_call_count = self._call_count
         self._finding_times = {
             item: time for item, time in self._finding_times.items() if item in self.admission.findings
         } | dict.fromkeys(findings, now)
@@ -227,6 +239,7 @@ class EndpointState:
             lowest_log_block=trust.lowest_log_block,
             lowest_head=trust.lowest_head,
             has_mixed_numbering=trust.has_mixed_numbering,
+            has_untimed_peer=self.has_untimed_peer,
             admission=self.admission,
             check_allowance=self._check_budget.get_allowance(),
             profile=self.profile,

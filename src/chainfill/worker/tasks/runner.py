@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 import msgspec
+import numpy as np
 
 from chainfill.ingest.log_source import FetchedRange, LogSource
 from chainfill.ingest.sources.get_logs.count_check import CountCheck
@@ -234,6 +235,7 @@ class TaskRunner:
                     self._fetch_timeout = None
                 if fetched.level is not AssuranceLevel.PROVEN:
                     self._unproven_blocks.add(fetched.first_block, fetched.last_block)
+                    self._drop_unconfirmable_timestamps(fetched)
                     self._insert_settled_logs(fetched)
                 self._next_block = fetched.last_block + 1
                 self._row_count += len(fetched.logs)
@@ -247,6 +249,17 @@ class TaskRunner:
                 yield fetched
                 del fetched
         self._count_check.stop_waiting()
+
+    def _drop_unconfirmable_timestamps(self, fetched: FetchedRange) -> None:
+        """The leader fetches them from headers instead, for which the watermark does not wait."""
+        if (
+            self._definition.required_level is AssuranceLevel.RECHECKED
+            and self._definition.block_timestamps
+            and not self.task.replaces
+            and any(limits.has_untimed_peer for limits in self._client.limits.values())
+        ):
+            timestamps = np.zeros(len(fetched.logs), fetched.logs.block_timestamp.dtype)
+            fetched.logs = replace(fetched.logs, block_timestamp=timestamps)
 
     def _insert_settled_logs(self, fetched: FetchedRange) -> None:
         """The provider may repeat the omission that has made these blocks be fetched again."""

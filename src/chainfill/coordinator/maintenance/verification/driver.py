@@ -65,7 +65,11 @@ class VerificationDriver:
     ) -> None:
         self._name = chain.definition.name
         self.planner = VerificationPlanner(
-            state, chain.endpoints, partial(permits.list_endpoints_with_range, self._name), create_id
+            state,
+            chain.endpoints,
+            partial(permits.list_endpoints_with_range, self._name),
+            create_id,
+            bool(chain.portal),
         )
         self._endpoints = chain.endpoints
         self._state = state

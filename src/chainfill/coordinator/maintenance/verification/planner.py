@@ -153,6 +153,7 @@ class VerificationPlanner:
         endpoints: Sequence[Endpoint],
         list_endpoints_with_range: Callable[[int, int, bool], list[int]],
         create_id: Callable[[], str],
+        has_portal: bool = False,
     ) -> None:
         self.leases: dict[str, VerificationLease] = {}
         self.wrong_blocks = WrongBlocks(state)
@@ -165,6 +166,7 @@ class VerificationPlanner:
         self._endpoints = endpoints
         self._list_endpoints_with_range = list_endpoints_with_range
         self._create_id = create_id
+        self._has_portal = has_portal
         self._check_rates = list(map(CheckRate, endpoints))
         self._load = VerificationLoad(True, False, 0, ())
         self._now = math.inf
@@ -482,6 +484,15 @@ class VerificationPlanner:
             and is_recheck_new(self._state, definition)
         )
 
+    def _drops_timestamps(self, definition: ChainDefinition) -> bool:
+        """Tell whether a fetch drops the timestamps that a recheck would have to compare with headers."""
+        return (
+            len(self._endpoints) > 1
+            and definition.block_timestamps
+            and definition.required_level is AssuranceLevel.RECHECKED
+            and not (self._has_portal or is_recheck_new(self._state, definition))
+        )
+
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
             return self._is_enabled(own_pass, definition)
@@ -626,6 +637,7 @@ class VerificationPlanner:
             if (gap := self._plan_recheck(own_pass, definition, scan)) is None:
                 return None
             options: dict[str, Any] = {"excess_rates": dict(own_pass.excess_rates)}
+            options["confirms_timestamps"] = is_urgent and self._drops_timestamps(definition)
             options["searches_history"] = (
                 own_pass in self.rechecks and own_pass.is_failing and is_recheck_new(self._state, definition)
             )

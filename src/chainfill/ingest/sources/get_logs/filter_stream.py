@@ -535,7 +535,7 @@ class FilterStream:
         has_passed: dict[Check | None, bool] = {check.check: check.check in passed_kinds for check in checks}
         if batch.queries:
             has_passed[None] = not (omissions and all(omissions))
-        self._retries.record_batch(batch.is_forward, has_passed)
+        self._retries.record_batch(batch.is_forward, has_passed, any(item.failure for item in results))
         self._retries.record_confirmations(0 if batch.is_forward else cursor.proof.confirmation_count)
         report.needs_probe = self._retries.backoff_count > 0
         return not report.needs_probe

@@ -11,6 +11,8 @@ MAX_PROMPT_RETRIES = 16
 """An endpoint that keeps lacking a block or omitting logs is then examined, and asked only slowly."""
 MAX_PROMPT_BATCHES = 512
 """Without a new log or a proven block, as when all checks draw errors."""
+MIN_CLEAN_BATCHES = 4
+"""After this many in a row without a fault or an error, up to `MAX_PROMPT_BATCHES` follow at once."""
 
 
 @dataclass(slots=True)
@@ -23,6 +25,8 @@ class RetryState:
     """`_idle_count` at the last new confirmation, or at the end of the last outage."""
     _fault_counts: Counter[Check | None] = field(default_factory=Counter)
     """By kind of check, or None for the responses: the last batches in a row in which all were wrong."""
+    _clean_count: int = 0
+    """The last batches in a row without a fault or an error."""
     _confirmation_count: int = 0
     """The most that the gap at the frontier has had."""
     _examination_counts: dict[str, int] = field(default_factory=dict)
@@ -31,18 +35,23 @@ class RetryState:
     @property
     def backoff_count(self) -> int:
         """The batches beyond those that may follow each other at once."""
+        if MIN_CLEAN_BATCHES <= self._clean_count <= MAX_PROMPT_BATCHES:
+            return 0
         return max(
             0,
             max(self._fault_counts.values(), default=0) - MAX_PROMPT_RETRIES,
             self._idle_count - self._progress_idle_count - MAX_PROMPT_BATCHES,
         )
 
-    def record_batch(self, is_forward: bool, has_passed: Mapping[Check | None, bool]) -> None:
+    def record_batch(
+        self, is_forward: bool, has_passed: Mapping[Check | None, bool], has_error: bool = False
+    ) -> None:
         """`has_passed` has the keys of `_fault_counts` that had any result.
 
         Each is counted by itself, since random faults hit one or another of them in nearly every batch.
         """
         has_fault = not all(has_passed.values())
+        self._clean_count = 0 if has_fault or has_error or not has_passed else self._clean_count + 1
         self._idle_count += has_fault or not is_forward
         self._fault_counts.update(key for key, value in has_passed.items() if not value)
         for key in list(self._fault_counts) if has_passed else ():

@@ -22,7 +22,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.anchored_calls import read_header
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
-from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import AdmissionReport, ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import LogFilter
@@ -160,6 +160,16 @@ class RangeReader:
     async def examine_query(self, query: Query, known: LogBatch) -> bool:
         """Return whether admission finds a persistent cause why `query` lacks the `known` logs."""
         return await examine_response(self._client, query, known)
+
+    async def find_wrong_timestamps(self, stored: Sequence[tuple[int, int]]) -> set[int]:
+        """Return the blocks of the (block, timestamp) pairs whose header differs. Raises `RpcError`."""
+        self._client.report(AdmissionReport(lacks_timestamps=True))
+        headers = await self._client.get_headers([number for number, _ in stored], raises_if_pruned=False)
+        return {
+            number
+            for (number, timestamp), header in zip(stored, headers, strict=True)
+            if header is not None and header.timestamp != timestamp
+        }
 
     def _is_fault_known(self, last_block: int) -> bool:
         limits = self.limits

@@ -30,7 +30,7 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.calls import CallResult
-from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
@@ -107,6 +107,8 @@ class Recheck:
         """The progress stays below them while admission examines why the first read has lacked a log."""
         self._overload_count = self._examination_count = self._query_count = 0
         self._max_query_count = MAX_SHARING_QUERIES
+        self._has_oversized_block = False
+        """A run of blocks above the result cap has no response that could be measured."""
         self._missing_range: tuple[BlockRange, MissingRangeError] | None = None
         """The lowest single query for which nothing has shown that the endpoint has its blocks."""
         self._last_block = task.last_block
@@ -131,7 +133,9 @@ class Recheck:
         async with asyncio.TaskGroup() as group:
             while True:
                 # Until the first response, the number of other logs is unknown, and so is the cost.
-                is_measured = all(model.has_measured for model in self._models.values())
+                is_measured = self._has_oversized_block or all(
+                    model.has_measured for model in self._models.values()
+                )
                 while len(running) < (max_count if is_measured else 1) and (stream := self._choose_stream()):
                     query_count = min(
                         self._max_query_count, count_batch_queries(stream.log_filter, self._limits)
@@ -239,7 +243,8 @@ class Recheck:
         response = await self._examine_response(
             stream, query, self._parse_result(stream, query, results.pop(0))
         )
-        judgement, logs, error = self._judge_response(stream, query, response)
+        retimed_blocks = await self._find_wrong_timestamps(response)
+        judgement, logs, error = self._judge_response(stream, query, response, retimed_blocks)
         index = self._task.endpoint_index
         shown = {
             number: [Reading(index, logs.slice_blocks(number, number).copy(), EARLIER_READ)]
@@ -259,8 +264,11 @@ class Recheck:
             await self._findings.settle_renumbered_blocks()
         else:
             self._unconfirmed_blocks.add(number)
-            [outcome] = await self._findings.settle_blocks({number: ()})
+            if failure is None:
+                await self._examine_conditions(stream, number)
             is_oversized = failure is not None and failure.outcome is Outcome.TOO_MANY_RESULTS
+            self._has_oversized_block |= is_oversized
+            [outcome] = await self._findings.settle_blocks({number: ()})
             if (
                 isinstance(outcome, Undecided)
                 or outcome.wrong_block is not None
@@ -331,6 +339,32 @@ class Recheck:
                 raise TaskError(f"its range queries omit a log of block {number}")
         return response
 
+    async def _examine_conditions(self, stream: _Stream, number: int) -> None:
+        """The first read may have got the block's logs from a query without addresses or without topics.
+
+        Raises `TaskError` if admission finds that the condition omits them.
+        """
+        block, workaround = (number, number), self._limits.admission.workaround
+        sent_filter = stream.log_filter.apply_workaround(workaround)
+        for change in Workaround(drops_addresses=True), Workaround(drops_topics=True):
+            wider = sent_filter.apply_workaround(change)
+            if wider is sent_filter or self._examination_count >= MAX_EXAMINATION_COUNT:
+                continue
+            self._examination_count += 1
+            with contextlib.suppress(RefusedFilterError):
+                known = self._parse_result(
+                    stream, block, await self._reader.read_anchored_range(wider, block)
+                )
+                if (
+                    isinstance(known, str)
+                    or stream.cursor.find_lacking_block(block, known.hashes) is not None
+                ):
+                    continue
+                if await self._reader.examine_query(
+                    Query(sent_filter, range(number, number + 1)), known.logs
+                ):
+                    raise TaskError(f"a condition of its queries omits a log of block {number}")
+
     async def _anchor_lower_blocks(self, stream: _Stream, query: BlockRange, logs: LogBatch) -> None:
         """`logs` are not all stored, so no query of the blocks below `query` had to return them."""
         limits = self._limits
@@ -345,8 +379,17 @@ class Recheck:
                 Query(stream.log_filter.apply_workaround(workaround), blocks), logs
             )
 
+    async def _find_wrong_timestamps(self, response: _Response | str) -> set[int]:
+        """Return the blocks whose stored timestamp differs from that of a log, or else of the header."""
+        if isinstance(response, str):
+            return set()
+        numbers = set(self._timestamps.find_differing_blocks(response.logs))
+        if self._task.confirms_timestamps and (stored := self._timestamps.list_unconfirmed(response.logs)):
+            numbers |= await self._reader.find_wrong_timestamps(stored)
+        return numbers
+
     def _judge_response(
-        self, stream: _Stream, query: BlockRange, response: _Response | str
+        self, stream: _Stream, query: BlockRange, response: _Response | str, retimed_blocks: set[int]
     ) -> tuple[Judgement, LogBatch, str | None]:
         """Return the judgement, the response's logs, and the reason if it does not confirm the blocks."""
         cursor = stream.cursor
@@ -355,7 +398,7 @@ class Recheck:
         logs, fetched, log_count = response
         judgement = cursor.record_response(query, fetched, log_count, self._limits)
         if is_confirmed := cursor.is_finished(query):
-            numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
+            numbers = {*judgement.extra_blocks, *retimed_blocks}
             judgement = judgement._replace(extra_blocks=sorted(numbers))
             self._findings.record_numbering(
                 len(list_distinct_blocks([fetched.block_number])),

@@ -120,8 +120,7 @@ class VerificationRunner:
             number: [Reading(LEADER_INDEX, LogBatch.unpack(*logs), EARLIER_READ)] if logs else []
             for number, logs in self.task.settled_logs.items()
         }
-        for last_block in self.task.marked_run_ends:
-            await self._findings.settler.exclude_fork(last_block)
+        await asyncio.gather(*map(self._findings.settler.exclude_fork, self.task.marked_run_ends))
         errors = []
         for number, outcome in zip(shown, await self._findings.settle_blocks(shown), strict=True):
             if isinstance(outcome, Undecided):

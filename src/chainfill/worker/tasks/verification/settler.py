@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import reduce
+from itertools import starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -92,13 +93,16 @@ class BlockSettler:
 
     async def exclude_fork(self, last_block: int) -> None:
         """No endpoint settles the blocks of a fork through `last_block` that it serves."""
-        for index, client in list(self._clients.items()):
+
+        async def search_endpoint(index: int, client: EndpointClient) -> None:
             try:
                 async with self._limit_time(index):
                     if numbers := await find_abandoned_blocks(client, last_block):
                         self._abandoned_blocks[index].add(numbers[0], numbers[-1])
             except (TimeoutError, RpcError):
                 self._clients.pop(index, None)
+
+        await asyncio.gather(*starmap(search_endpoint, list(self._clients.items())))
 
     async def is_shared_block(self, number: int) -> bool:
         return await self._stored.is_shared_block(number)
