@@ -8,8 +8,10 @@ from unittest import mock
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
 from chainfill.coordinator.scheduling import dispatcher, scheduler, task_assigner
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.metastore.chain_state import ChainState
@@ -29,6 +31,7 @@ from chainfill.model.config import parse_config
 from chainfill.protocol import (
     AcquirePermit,
     AssignTask,
+    AssignVerification,
     CancelTask,
     ChainUpdate,
     CommitRequest,
@@ -188,6 +191,22 @@ async def test_task_that_hangs_before_its_first_estimate_is_split_for_an_idle_wo
     leader.connect_worker(Heartbeat(1, None))
 
     assert await hanging.wait_for_message(SplitTask) == SplitTask(task.id, is_forced=True)
+
+
+async def test_worker_without_storage_loses_its_verification_task(leader, monkeypatch):
+    monkeypatch.setattr(dispatcher, "SAVE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(leader._dispatcher, "_can_save", lambda: True)
+    monkeypatch.setattr(VerificationPlanner, "_is_urgent", lambda *_: True)
+    records = build_record(RecordKind.EVENTS, 0b111), build_record(RecordKind.CHILDREN, CHILD_SOURCES)
+    leader.state.apply(2, [AddRecord(replace(item, id=item.kind.name)) for item in records])
+    cut_off = leader.connect_worker(Heartbeat(1, None))
+    task = (await cut_off.wait_for_message(AssignVerification)).task
+    healthy = leader.connect_worker(Heartbeat(1, None))
+
+    cut_off.frames.put_nowait([Heartbeat(1, "object a: no storage node answers")])
+
+    await wait_until_async(lambda: CancelTask(task.id) in cut_off.sent_messages, "the cancellation", 30)
+    await healthy.wait_for_message(AssignVerification)
 
 
 async def test_omission_revokes_the_prefetched_permits_of_other_workers(leader):

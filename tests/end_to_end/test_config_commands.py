@@ -1,6 +1,7 @@
 """`apply`, `prune` and `repair` beside an earlier release, and beside a later `apply`."""
 
 import asyncio
+import time
 
 import msgspec
 import pytest
@@ -16,8 +17,11 @@ from chainfill.metastore.stored_config import CONFIG_KEY
 from chainfill.model.config import load_config
 from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.http import HttpError
+from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_operator_commands import start_command
+from tests.end_to_end.test_prune import ORACLE, format_source
+from tests.end_to_end.test_storage_faults import prune_history, start_chain
 from tests.harness.scripted_chain import build_address, build_log
 
 TOKEN, FIRST_OWNER, SECOND_OWNER = map(build_address, range(3))
@@ -107,3 +111,22 @@ def test_apply_ends_when_a_later_one_replaces_it_before_a_leader_has_seen_it(tes
 
     assert commands[0].wait(60) == 1
     assert "was replaced by a later config" in commands[0].stdout.read()
+
+
+def test_apply_ends_with_the_stall_of_its_backfill_although_the_head_moves(testbed):
+    chain = start_chain(testbed, TOKEN, ORACLE)
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(chain.head_block)
+    prune_history(chain, 2_900)
+    (path := testbed.directory / "added.toml").write_text(config + format_source("Oracle", ORACLE, "main"))
+
+    def has_ended():
+        chain.head_block += 1
+        time.sleep(1)
+        return command.poll() is not None
+
+    command = start_command(testbed, indexer, "apply", path, "--wait")
+    wait_until(has_ended, "the end of the command", 120)
+
+    assert command.returncode == 1 and "No progress for 30 seconds: no endpoint" in command.stdout.read()

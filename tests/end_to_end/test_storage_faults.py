@@ -99,6 +99,12 @@ def test_deep_reorg_waits_for_the_segment_that_it_cuts(testbed):
             ),
             "a rollback or its delay",
         )
+        # The repair that this requests finds no endpoint on the stored branch, which is not the cause.
+        report_damage(indexer, to_block=2_000)
+        end_time = time.monotonic() + 25
+        while time.monotonic() < end_time:
+            assert "waits for object" in indexer.api.get_status()["stall_reason"]
+            time.sleep(0.5)
         assert indexer.api.count_rollbacks() == 0
 
     indexer.wait_for_status(lambda _: indexer.api.count_rollbacks(), "the rollback")

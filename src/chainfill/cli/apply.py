@@ -73,6 +73,7 @@ async def _report_outcome(
             store,
             replica,
             lambda state: state.pending_definition is None or not is_newest(state),
+            get_activity=_get_backfill_progress,
             requires_config=True,
         )
         if not is_newest(replica.state):
@@ -107,7 +108,14 @@ async def _wait_for_head(
 
     if not has_caught_up(replica.state):
         print(f"{subject} is catching up with block {first_head_block:,}.", flush=True)
-        await wait_for_state(store, replica, has_caught_up, requires_config=True)
+        await wait_for_state(
+            store, replica, has_caught_up, get_activity=_get_backfill_progress, requires_config=True
+        )
+
+
+def _get_backfill_progress(state: "ChainState") -> object:
+    """New blocks are committed beside a stalled backfill too, and are no progress of it."""
+    return [(state.get_saved_block(item), state.get_watermark(item)) for item in state.definitions[-1:]]
 
 
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:

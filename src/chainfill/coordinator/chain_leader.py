@@ -509,7 +509,7 @@ class ChainLeader:
         if not self.scheduler.has_work():
             self.stall_detector.reset(time.monotonic())
         stall_reason = (
-            self._head.get_acceptance_request()
+            self._head.get_rollback_obstacle()
             or self.committer.get_stall_reason()
             or self.scheduler.repairs.get_stall_reason()
         )

@@ -8,7 +8,7 @@ import msgspec
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 from chainfill.protocol import ChainUpdate, LoadedChildren
-from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 
 RETRY_SECONDS = 0.5
@@ -19,6 +19,8 @@ class ChainView:
         self.definitions: dict[str, ChainDefinition] = {}
         self.object_namespace = ""
         self.object_generation = 0
+        self.load_error: str | None = None
+        """Why children cannot be reached. It lasts through the next attempt, however slowly that fails."""
         self.children = ChildIndex(blobs)
         self._session_versions: set[str] = set()
         """Of the definitions that the leader has sent since `start_session`."""
@@ -77,6 +79,10 @@ class ChainView:
             # Every failure is reported, since the repair of one record may need the children of another.
             errors = await self.children.load(self._unloaded)
             self._unloaded = [record for record in self._unloaded if not self.children.has_loaded(record)]
+            unreachable = (
+                item for item in errors if not isinstance(item, MissingObjectError | CorruptObjectError)
+            )
+            self.load_error = next(map(str, unreachable), None)
             async with self._progress:
                 self._progress.notify_all()
             for error in errors:

@@ -281,7 +281,8 @@ class Worker:
 
     def build_heartbeat(self) -> Heartbeat:
         capacity = 0 if self._sinks.is_full else self._capacity
-        return Heartbeat(capacity, self._sinks.get_error(), self._activity_clock.reported_seconds)
+        errors = self._sinks.get_error(), *(view.load_error for view in self._views.values())
+        return Heartbeat(capacity, next(filter(None, errors), None), self._activity_clock.reported_seconds)
 
     def handle_message(self, message: LeaderMessage) -> None:
         match message:

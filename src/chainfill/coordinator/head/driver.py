@@ -171,10 +171,12 @@ class HeadDriver:
         choice = self._follower.choice
         return bool(choice.reason) or any(head is head.source.last_head for head, _ in choice.forks)
 
-    def get_acceptance_request(self) -> str | None:
-        """Return the stall reason with the hash for `accept-reorg`, which no other reason may hide."""
+    def get_rollback_obstacle(self) -> str | None:
+        """Return what a rollback waits for, such as `accept-reorg`. No other reason may hide it."""
         reason = self._describe_follower_stall()
-        return reason if reason and "accept-reorg" in reason else None
+        if reason and "accept-reorg" in reason:
+            return reason
+        return self._stalls.describe_waiting_rollback(time.monotonic())
 
     def get_stall_reason(self) -> str | None:
         refusal = self._stalls.describe_refusal(time.monotonic())

@@ -29,7 +29,7 @@ class StallMonitor:
         self.report_time = now
         self._state, self._follower, self._schedules = state, follower, schedules
         self._start_time = self._progress_time = self._readable_time = now
-        self._last_error = "", -math.inf
+        self._last_error = self._rollback_error = "", -math.inf
         self._reports: deque[tuple[float, int]] = deque(maxlen=64)
         """The start of the poll and the head of each recent report."""
 
@@ -40,6 +40,14 @@ class StallMonitor:
     def record_error(self, error: str, now: float) -> None:
         self.error = error
         self._last_error = error, now
+        if "the rollback waits" in error:
+            self._rollback_error = error, now
+
+    def describe_waiting_rollback(self, now: float) -> str | None:
+        """Other errors lie between its attempts, and follow from it."""
+        error, error_time = self._rollback_error
+        is_current = self._progress_time < error_time and now - error_time < LIVE_SILENCE_SECONDS
+        return error if is_current and now - self._progress_time > STALL_SECONDS else None
 
     def record_report(self, now: float) -> None:
         self.report_time, report, poll = now, self._state.head_report, self._follower.choice.poll
