@@ -97,7 +97,7 @@ class Endpoint:
 
     def __init__(self, route, latency=0.0):
         self.route, self.latency = route, latency
-        self.splits_batches = False
+        self.splits_batches = self.ignores_anchors = False
         self.delays_responses = False
         """The latency of `latest` follows the read of the head, instead of preceding it."""
         self.is_down = self.is_hanging = False
@@ -168,7 +168,7 @@ class FakeClient:
         for _ in range(8):
             await endpoint.send_calls("anchored", len(numbers) + 1)
             *headers, served = endpoint.route_batch([*numbers, anchor.number], "anchored")
-            if served is not None and served.hash == anchor.hash:
+            if endpoint.ignores_anchors or (served is not None and served.hash == anchor.hash):
                 return {header.number: header.hash for header in headers if header}
         return None
 
@@ -186,7 +186,7 @@ class Leader:
             run=wait_forever,
             is_base_disputed=lambda: False,
             get_stall_reason=lambda: None,
-            get_sample_count=lambda _: 16 * polls_by_itself,
+            get_sample_count=lambda _, max_count=16: max_count * polls_by_itself,
             request_check=lambda _: None,
             set_head_conflict=lambda *_: None,
         )

@@ -121,6 +121,7 @@ def test_tip_is_not_confirmed_while_a_rollback_waits_for_an_endpoint_to_advance(
     new = poller.fork(new, 0, 1)
     poller.poll(0, new)
     assert poller.is_refused(0, new)  # The first endpoint may lag on an abandoned branch.
+    assert poller.is_on(old)
     assert poller.poll(0, poller.fork(new, 0, 1), seconds=MAX_LAG_SECONDS + 1)
 
 
@@ -369,6 +370,7 @@ def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block
     for head_block in range(len(old) - 7, len(old)):
         add_backends(poller, old[: head_block + 1], new)
         assert poller.is_refused(0, old[: head_block + 1])
+        assert poller.is_on(old)
     outlast_dispute(poller, poller.fork(new, 0, 1), old)
 
 
@@ -751,6 +753,20 @@ def test_reported_head_disputes_the_tip_only_while_a_backend_has_it(poller):
     assert poller.poll(0, stopped, seconds=2)
 
 
+def test_reported_head_disputes_the_tip_for_10_seconds_also_if_it_cannot_be_linked(poller):
+    def fail_read(_kind):
+        raise RpcError("service unavailable")
+
+    stopped = poller.fork(poller.world.chain.blocks, 0, 6)
+    assert poller.poll(0, stopped)
+    new, poller.route_read = poller.fork(stopped, 6, 4), fail_read
+    poller.leader.report_head(0, new[-1].header)
+    for _ in range(9):
+        assert not poller.poll(0, stopped, seconds=1)
+    poller.poll(0, stopped, seconds=2)
+    assert poller.poll(0, stopped, seconds=2)
+
+
 @pytest.mark.parametrize("endpoint_count", [1, 2])
 @pytest.mark.parametrize("added_count", [1, 3])
 def test_node_that_unwinds_during_each_reorg_is_confirmed_at_once(poller, endpoint_count, added_count):
@@ -972,6 +988,24 @@ def test_workers_get_no_block_that_a_stopped_backend_has_on_another_branch(polle
         watermark = poller.state.get_watermark(DEFINITION)
         assert watermark >= min(poller.state.backfill_end_block, len(stopped) - 1)
     assert poller.is_on(new)
+
+
+@pytest.mark.parametrize("ignores_anchors", [False, True], ids=["anchored", "planted_bug"])
+def test_only_the_anchor_keeps_a_base_off_a_stopped_backend_that_no_poll_reaches(poller, ignores_anchors):
+    """The fork begins above the headers that a handover links, and most batches reach it."""
+    new = poller.fork(poller.world.chain.blocks, 0, 2_000)
+    stopped, base_block = poller.fork(new, 1_000, 999), poller.state.backfill_end_block
+    backends = itertools.cycle([stopped, stopped, new])
+    poller.route_read = lambda kind: next(backends) if kind == "anchored" else stopped
+    vars(poller.endpoints[0]).update(splits_batches=False, ignores_anchors=ignores_anchors)
+    poller.run_workers = lambda _: None
+    for _ in range(10):
+        poller.poll(0, new, seconds=1)
+        poller.leader.run_for(1)
+
+    number = poller.state.backfill_end_block
+    assert (poller.state.get_block_hash(number) != new[number].header.hash) == ignores_anchors
+    assert number > base_block or not ignores_anchors
 
 
 @pytest.mark.parametrize("unseen_count", [0, 2])

@@ -2,8 +2,10 @@
 
 import pytest
 
+from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.head_harness import has_block
-from tests.coordinator.test_head_simulation import Scenario, Simulation
+from tests.coordinator.poller import Poller
+from tests.coordinator.test_head_simulation import SCENARIOS, Scenario, Simulation
 from tests.harness.known_issues import check_expected, mark_known_issue
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
@@ -44,3 +46,47 @@ def test_reorg_of_12_blocks_is_indexed_although_70_percent_of_requests_reach_a_s
         is_indexed = state.get_watermark(state.definition) >= len(simulation.stopped_blocks)
         late_seeds += [seed] * (not is_indexed)
     check_expected(not late_seeds, f"the new branch is not indexed after 30 s with the seeds {late_seeds}")
+
+
+@mark_known_issue("Only parent hashes confirm a block, and headers and logs share the rate limit")
+def test_catch_up_of_a_single_node_is_confirmed_as_far_as_it_is_saved():
+    poller = Poller()
+    poller.set_finality_depth(1_000)
+    poller.endpoints[0].rate = 25
+    blocks = poller.fork(poller.world.chain.blocks, 0, 600)
+    for _ in range(20):
+        poller.poll(0, blocks)
+        poller.leader.run_for(0.5)
+    tip_block, confirmed_block = poller.state.tip.number, poller.state.confirmation.confirmed_block
+    assert len(blocks) - 550 < tip_block < len(blocks) - 300
+
+    check_expected(confirmed_block == tip_block, f"{tip_block - confirmed_block} saved blocks are refused")
+
+
+@pytest.mark.slow
+@mark_known_issue("After a reorg, a backend that lags may be replaying either branch")
+@pytest.mark.parametrize(
+    ("name", "min_share"),
+    [("late_backend", 0.99), ("late_backend_and_reorgs_within_its_delay", 0.75)],
+)
+def test_latest_is_mostly_readable_beside_a_late_backend(name, min_share):
+    shares = []
+    for seed in range(8):
+        simulation = Simulation(SCENARIOS[name], seed)
+        simulation.run(SCENARIOS[name].seconds)
+        shares.append(simulation.get_readable_share())
+
+    share = sum(shares) / len(shares)
+    check_expected(share >= min_share, f"{share:.0%} of the reads of latest were answered")
+
+
+@mark_known_issue("It looks like a reorg that only withdraws blocks")
+def test_finalized_blocks_stay_readable_while_every_endpoint_syncs_again():
+    poller = Poller()
+    synced = poller.served_blocks[1] = poller.world.chain.blocks[: poller.state.finalized_block - 4]
+    for endpoint_index in (0, 1) * 6:
+        poller.poll(endpoint_index, synced, seconds=1)
+    assert not poller.state.rollbacks
+
+    first_block = poller.state.first_disputed_block
+    check_expected(first_block == MAX_BLOCK, f"the blocks from {first_block} on are refused")

@@ -20,7 +20,7 @@ from tests.coordinator.model import DEFINITION, Block, World
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
 
-SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 2))
+SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 40))
 TICK_SECONDS = 0.25
 PROMISED_SECONDS = 5
 READ_TIMEOUT_SECONDS = 2
@@ -200,7 +200,7 @@ SCENARIOS = {
     "late_backend_and_reorgs_within_its_delay": Scenario(
         [[0, 0, 0, 1.5]], 0.35, block_seconds=2, reorg_seconds=6, added_counts=(0, 1)
     ),
-    "very_late_backend": Scenario([[0, 12]], 0.55, reorg_seconds=30, added_counts=(1, 2)),
+    "very_late_backend": Scenario([[0, 12]], 0.7, reorg_seconds=30, added_counts=(1, 2)),
     "mostly_late_backends": Scenario([[0, *[12] * 9]], 0, failover_seconds=60, max_depth=16, **SHORTER),
     "late_backend_and_split_batches": Scenario([[0, 8]], 0, options={"splits_batches": True}, **SHORTER),
     "stopped_backend": Scenario([[0, "stopped"]], 0.1, failover_seconds=60, **SHORTER),

@@ -76,7 +76,7 @@ def test_log_that_is_altered_beside_a_persistently_late_endpoint_is_not_returned
 def test_persistently_late_receipts_delay_few_blocks(pair, delay):
     waits = [pair.read_block(delay)[1] for _ in range(300)][10:]
     assert max(waits) < 3
-    assert sum(seconds > fallback.SHORT_DELAY_SECONDS + 0.1 for seconds in waits) < 0.1 * len(waits)
+    assert sum(seconds > 0.1 for seconds in waits) < 0.1 * len(waits)
 
 
 @pytest.mark.parametrize("delay", [4, 8, 25])

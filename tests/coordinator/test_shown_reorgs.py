@@ -1,14 +1,10 @@
 """Behind a load balancer, a reorg counts from the first response to `latest` that shows it."""
 
-import os
-
 import pytest
 
-from tests.coordinator.test_head_simulation import SCENARIOS, TICK_SECONDS, Scenario, Simulation
+from tests.coordinator.test_head_simulation import SCENARIOS, SEED_COUNT, TICK_SECONDS, Scenario, Simulation
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("virtual_time")]
-
-SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 2))
 
 
 class ShownReorgSimulation(Simulation):
@@ -80,6 +76,11 @@ def test_rare_interleaving_confirms_no_abandoned_block(arguments):
 @pytest.mark.parametrize("seed", [2, 5, 8])
 def test_reorg_within_the_delay_of_the_late_backends_ends_no_conflict(seed):
     ShownReorgSimulation(SCENARIOS["mostly_late_backends"], seed).run(75)
+
+
+@pytest.mark.parametrize("seed", [13, 19, 44, 64, 157, 196, 197, 209])
+def test_new_leader_looks_for_the_rare_backend_of_a_conflict_that_the_last_one_has_left(seed):
+    ShownReorgSimulation(SCENARIOS["mostly_late_backends"], seed).run(60)
 
 
 def test_new_leader_waits_for_a_slow_endpoint_although_a_late_one_grows():

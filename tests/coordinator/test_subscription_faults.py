@@ -1,5 +1,7 @@
 """A `newHeads` subscription and the polls of its endpoint reach nodes that differ."""
 
+import copy
+
 import pytest
 
 from tests.coordinator.head_harness import has_block
@@ -64,6 +66,24 @@ def test_announced_reorg_ends_the_confirmations_of_a_polled_node_that_has_stoppe
     simulation.run(25, has_faults=False)
     simulation.endpoint.route = route
     simulation.check_convergence()
+
+
+@pytest.mark.parametrize("block_count", [1, 20])
+def test_fork_that_only_the_subscription_has_refuses_latest_with_a_reason_until_it_ends(block_count):
+    """It looks like a polled node that has stopped on an abandoned branch."""
+    simulation = SubscribedSimulation()
+    fork = copy.copy(simulation.world.chain)
+    fork.blocks = simulation.history[-1][:-1]
+    for _ in range(block_count):
+        fork.mine(1)
+        simulation.announce_head(fork.blocks)
+        simulation.run_idle(20 / block_count)
+    assert not simulation.readable_ticks[-1]
+    assert "endpoint0" in simulation.leader.driver.get_stall_reason()
+
+    simulation.run(12, has_faults=False)
+
+    assert simulation.readable_ticks[-1] and simulation.leader.driver.get_stall_reason() is None
 
 
 @pytest.mark.parametrize("poll_delay", [3, 10])

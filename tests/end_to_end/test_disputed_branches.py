@@ -11,6 +11,7 @@ from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
 from tests.harness.balanced_chain import MAX_LAG_SECONDS, LoadBalancer, copy_chain
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.harness.scripted_chain import CLIENT_PORT
 
 UNSUPPORTED_TAG = "invalid block tag"
@@ -54,6 +55,21 @@ def test_lagging_endpoint_gets_no_abandoned_block_served_after_a_shorter_reorg(t
     assert_follows_chain(indexer, "main", prompt)
 
 
+@mark_known_issue("journal/bug-reorg-skips-second-read.md")
+def test_shorter_reorg_beside_a_lagging_endpoint_is_served_promptly_at_the_default_level(testbed):
+    prompt, second = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+    LoadBalancer(second, copy_chain(second), lambda _: True)
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", prompt)
+
+    for chain in chains:
+        chain.replace_branch(98, 99)
+    time.sleep(10)
+
+    check_latest_events(indexer, prompt)
+    check_expected(is_readable(indexer, "main", 99), "10 s after the reorg, block 99 is refused")
+
+
 def test_reorg_that_only_a_worker_has_seen_disputes_the_branch_of_a_stopped_backend(testbed):
     """Workers request `latest` while the leader's calls fail."""
     chain = IrregularChain(head_block=100, log_interval=1)
@@ -77,9 +93,10 @@ def test_reorg_that_only_a_worker_has_seen_disputes_the_branch_of_a_stopped_back
     balancer = LoadBalancer(current, SimpleNamespace(answer=answer_leader), is_leader_request)
     wait_until(lambda: worker_polls, "a worker's request for latest", 40)
 
-    time.sleep(5)
+    read_time = time.monotonic() + 5  # The worker's head is a rival for only 10 s.
     wait_for_further_polls(balancer, 4)
-    check_latest_events(indexer, current)
+    time.sleep(max(0, read_time - time.monotonic()))
+    check_latest_events(indexer, current, timeout=0)
     balancer.remove_stopped_backend()
     assert_follows_chain(indexer, "main", current)
 

@@ -1,5 +1,6 @@
 """A step of the head follower that cannot succeed does not hold up the next polls."""
 
+import contextlib
 import threading
 import time
 
@@ -9,6 +10,7 @@ from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 MAX_TAKEOVER_SECONDS = 17
 """Less than the two timeouts of a call, which take 21 s."""
@@ -46,6 +48,31 @@ def test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other(testbed):
 
     indexer.wait_for_watermark(800, timeout=MAX_TAKEOVER_SECONDS)
     assert_follows_chain(indexer, "main", healthy)
+
+
+@mark_known_issue("journal/undecidable-branches.md#a-first-poll-that-hangs")
+def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed):
+    hanging, healthy = chains = [IrregularChain(head_block=100) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", healthy)
+    indexer.stop()
+    call_times = []
+    has_call = block_calls(testbed, hanging, lambda _: not call_times.append(time.monotonic()))
+    healthy.mine_through(105)
+
+    indexer.start(wait=False)
+
+    assert has_call.wait(40)
+
+    def is_confirmed():
+        healthy.mine_through(healthy.head_block + 1)
+        with contextlib.suppress(OSError):
+            return indexer.api.get_if_available("events", to_block=105, timeout=1)
+
+    wait_until(is_confirmed, "a confirmation", 90)
+    seconds = time.monotonic() - call_times[0]
+    assert_follows_chain(indexer, "main", healthy)
+    check_expected(seconds < 10, f"the first confirmation took {seconds:.0f} s")
 
 
 def test_new_leader_confirms_no_stopped_endpoint_before_a_slow_one_has_answered(testbed):

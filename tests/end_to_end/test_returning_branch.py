@@ -4,6 +4,7 @@ import time
 
 from tests.harness.balanced_chain import MAX_LAG_SECONDS, copy_chain, mine_until_confirmed
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 
 def start_on_second_branch(testbed, nodes_by_chain):
@@ -64,6 +65,19 @@ def test_return_to_an_abandoned_branch_after_a_restart_is_followed_within_5_seco
         while (hashes := list_latest_hashes(indexer, name)) is None and time.monotonic() < deadline:
             time.sleep(0.1)
         assert hashes == [first_hash], name
+
+
+@mark_known_issue("journal/bug-reorg-skips-second-read.md")
+def test_return_beside_a_stopped_endpoint_is_served_within_5_seconds_at_the_default_level(testbed):
+    prompt, _ = nodes = [IrregularChain(log_interval=1, head_block=100) for _ in range(2)]
+    indexer, first_branches = start_on_second_branch(testbed, {"main": nodes})
+
+    prompt.route_to(first_branches[prompt])
+    time.sleep(5)
+
+    hashes = list_latest_hashes(indexer, "main")
+    assert hashes in (None, [first_branches[prompt].get_block_hash(100)])
+    check_expected(hashes, "5 s after the reorg, latest is refused")
 
 
 def test_status_names_the_endpoint_that_contests_the_tip(testbed):

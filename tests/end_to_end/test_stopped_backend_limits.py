@@ -43,9 +43,9 @@ def wait_for_polls(balancer, poll_count):
     wait_until(lambda: balancer.count_polls() >= poll_count, f"{poll_count} polls of the backend", 40)
 
 
-def check_latest_events(indexer, chain):
+def check_latest_events(indexer, chain, timeout=3):
     """A refusal is no wrong answer."""
-    page = indexer.api.get_if_available("events", from_block=90, timeout=3) or {"events": []}
+    page = indexer.api.get_if_available("events", from_block=90, timeout=timeout) or {"events": []}
     keys = {(event["block_number"], event["block_hash"]) for event in page["events"]}
     check_answer(sorted(keys - set(chain.list_event_keys())), [])
 

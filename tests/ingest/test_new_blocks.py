@@ -40,6 +40,7 @@ from tests.scenarios.faults import (
     Reply,
     Route,
     When,
+    match_all,
     replace_blooms,
 )
 from tests.scenarios.provider import Provider, Timeline
@@ -106,6 +107,18 @@ async def test_announced_block_costs_only_its_full_header_more(number, has_root)
         provider.call_counts.clear()
         read = await read_head_blocks(provider.client, [announce_header(header)], LOG_FILTER)
     assert (read.logs, read.level, provider.call_counts) == (expected.logs, expected.level, expected_counts)
+
+
+async def test_announced_block_has_the_same_result_if_its_receipts_have_other_transaction_hashes():
+    fault = Alter(match_all, OTHER_TRANSACTION, Route.RECEIPTS)
+    async with open_chain(CHAIN, fault) as (provider, read_blocks):
+        await read_blocks(398)
+        expected = await read_blocks(400)
+        announced = announce_header(await provider.client.get_header(400, 0))
+        provider.call_counts.clear()
+        read = await read_head_blocks(provider.client, [announced], LOG_FILTER)
+    assert (read.logs, read.level) == (expected.logs, expected.level)
+    assert provider.call_counts["eth_getBlockByHash"] == 1
 
 
 @pytest.mark.parametrize(

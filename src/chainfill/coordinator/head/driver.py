@@ -345,7 +345,9 @@ class HeadDriver:
         except RpcError as error:
             self._link_planner.finish_round(link_round, True, time.monotonic())
             if not link_round.item.head.is_gone:  # Otherwise a reorg explains the failure.
-                self.record_error(error)
+                source = link_round.item.head.source
+                label = "the subscription of " * source.is_subscription + source.label
+                self.record_error(error if source.label in str(error) else RpcError(f"{label}: {error}"))
                 if self._is_behind():
                     self._record_failure()
         else:

@@ -488,7 +488,8 @@ class _Chooser:
         for head in unlinked:
             source, number, last = head.source, head.header.number, head.source.last_head
             is_highest = last is None or last.header.number < number
-            hold_time = head.last_time if source.is_gateway(now) else head.return_time
+            is_unpolled = head.is_reported and last is not None and last.first_time < head.first_time
+            hold_time = head.last_time if is_unpolled or source.is_gateway(now) else head.return_time
             is_absent = last is not head and now - hold_time >= CONTEST_SECONDS
             is_absent = is_absent and not self._may_have_descendant(head)
             if is_absent and self._has_vanished(source, head.last_time, is_highest):

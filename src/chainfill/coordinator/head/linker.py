@@ -246,7 +246,7 @@ class Linker:
         # The backend that a retry has reached may lack the blocks, which says nothing against their headers.
         headers = {block: header or self._tree.get_header(block) for block, header in headers.items()}
         if numbers := [block.number for block, header in headers.items() if header is None]:
-            raise UnavailableBlockError(numbers[0])
+            raise RpcError(f"{self._sources[read.endpoint_index].label}: {UnavailableBlockError(numbers[0])}")
         return list(filter(None, headers.values()))
 
     def _replace_headers(self, headers: dict[BlockId, BlockHeader]) -> None:

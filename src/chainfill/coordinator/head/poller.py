@@ -14,7 +14,7 @@ from chainfill.coordinator.head.fork_choice import (
     SETTLE_SECONDS,
     SILENCE_SECONDS,
 )
-from chainfill.coordinator.head.linker import MAX_LINKED_BLOCKS
+from chainfill.coordinator.head.linker import MAX_LINKED_BLOCKS, SHALLOW_DEPTH
 from chainfill.coordinator.head.poll_schedule import PollSchedule
 from chainfill.coordinator.head.shown_heads import LONG_SAMPLE_FACTOR, MAX_SAMPLE_COUNT, HeadSource, Poll
 from chainfill.coordinator.head.subscription_monitor import SubscriptionMonitor
@@ -145,6 +145,13 @@ class EndpointPoller:
         saved_block = state.get_saved_block(state.definition) if state.definition else None
         return self._follower.is_following or (state.finalized_block or 0) < (saved_block or 0)
 
+    def _get_first_sample_count(self) -> int:
+        """A confirmation far below its head, or below the tip, may be all that is left of a conflict."""
+        report, tip = self._state.confirmation, self._state.blocks[-1]
+        if not report or (report.confirmed_block or 0) < max(tip.number, report.head_block - SHALLOW_DEPTH):
+            return self._guard.get_sample_count(self._index, LONG_SAMPLE_FACTOR * MAX_SAMPLE_COUNT)
+        return self._guard.get_sample_count(self._index)
+
     async def poll_head(self) -> None:
         source, schedule, start_time = self.source, self.schedule, get_running_time()
         needs_samples = self.needs_samples(time.monotonic())
@@ -157,7 +164,7 @@ class EndpointPoller:
             with self._track_request():
                 head = await self._request_head(poll)
             if needs_samples:
-                await self._request_heads(poll, self._guard.get_sample_count(self._index))
+                await self._request_heads(poll, self._get_first_sample_count())
         except RpcError as error:
             schedule.has_failed = True
             source.is_silent |= start_time >= source.retry_running_time  # Else that outage has failed it.

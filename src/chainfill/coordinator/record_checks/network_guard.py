@@ -100,10 +100,10 @@ class NetworkGuard:
     def is_endpoint_verified(self, endpoint_index: int) -> bool:
         return self._network.endpoints[endpoint_index].exclusion_reason is None
 
-    def get_sample_count(self, endpoint_index: int) -> int:
+    def get_sample_count(self, endpoint_index: int, max_count: int = SAMPLE_COUNT) -> int:
         """Return how many calls for the head look for the other backends behind the endpoint's URL."""
         rate = self._permits.describe_endpoints(self._name)[endpoint_index].requests_per_second
-        return min(SAMPLE_COUNT, math.ceil(2 * rate))
+        return min(max_count, math.ceil(2 * rate))
 
     def is_base_disputed(self) -> bool:
         """Whether every endpoint has lately shown another base, as one backend on a fork makes it do."""
@@ -224,10 +224,10 @@ class NetworkGuard:
         try:
             await self._client.check_chain_id(endpoint_index)
         except ChainIdMismatchError as error:
-            cause = str(error).removeprefix(f"{self._labels[endpoint_index]}: ")
+            return f"{str(error).removeprefix(f'{self._labels[endpoint_index]}: ')}. {WRONG_NETWORK_ADVICE}"
         except RpcError:
             pass
-        return f"{cause}. {WRONG_NETWORK_ADVICE}"
+        return f"{cause}. A reorg below finality ends that by itself. Otherwise: {WRONG_NETWORK_ADVICE}"
 
     async def _fetch_hash(self, expected: BlockId, endpoint_index: int, epoch: int) -> bytes | None:
         """If it is that of `expected`, a stored block of branch `epoch`, the endpoint gets a new anchor."""

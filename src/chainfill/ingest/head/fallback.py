@@ -284,8 +284,9 @@ class HeadFallback:
             race.reads[index] = asyncio.create_task(self._hedge_read(race, request, index))
 
     async def _query_logs(self, race: _Race, index: int) -> HeadLogs:
-        """The delay saves the calls if the endpoint's whole read is prompt."""
-        await asyncio.sleep(SHORT_DELAY_SECONDS + ROUND_TRIPS_PER_READ * self._clients[index].latency)
+        """The delay saves the calls if the endpoint's whole read is prompt, as it was the last time."""
+        if self._histories[index].get_receipts_timeout(get_running_time()):
+            await asyncio.sleep(SHORT_DELAY_SECONDS + ROUND_TRIPS_PER_READ * self._clients[index].latency)
         return await self._hedge_read(race, replace(race.request, skips_receipts=True), index)
 
     async def _watch_endpoint(self, race: _Race, index: int) -> None:
