@@ -1,12 +1,15 @@
 import asyncio
+import contextlib
+import errno
 import json
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from chainfill.api import early_rejection, export, responses
-from chainfill.api.admission import control, usage_saver
+from chainfill.api.admission import control, unsent_data, usage_saver
 from chainfill.api.admission.ledger import Ledger
 from chainfill.api.auth import access, keys
 from chainfill.api.auth.usage import read_usage
@@ -183,6 +186,72 @@ async def test_slow_store_gets_few_lookups_and_the_others_are_refused(deployment
     await server.get("events", to_block=10, headers=LOCAL_HEADERS)
     is_warm.set()
     assert [(await result).status for result in results] == [200] * slot_count
+
+
+async def test_calls_of_a_batch_share_one_deadline(server, monkeypatch):
+    async def hang_read(*_, **__):
+        read_counts.append(1)
+        await asyncio.Event().wait()
+
+    read_counts = []
+    monkeypatch.setattr(control, "LOOKUP_TIMEOUT_SECONDS", 1.0)
+    monkeypatch.setattr(Scanner, "read_page", hang_read)
+
+    replies = await server.get("rpc", method="POST", body=[build_call("eth_getLogs", SWAP_FILTER)] * 20)
+
+    assert {reply["error"]["message"] for reply in replies} == {"The read took more than 1 seconds."}
+    assert len(read_counts) <= 2
+
+
+async def test_wait_for_the_range_does_not_count_against_the_deadline(deployment, leader, monkeypatch):
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    page = asyncio.create_task(server.get("events", to_block=101, timeout=300))
+    await server.get("events", to_block=9)
+    monkeypatch.setattr(
+        control, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 100, time=time.time)
+    )
+
+    await leader.mine_blocks(1)
+
+    assert (await page)["to_block"] == 101
+
+
+@pytest.mark.slow
+async def test_slow_export_continues_on_a_full_disk(deployment, dense_leader, monkeypatch):
+    has_failed = asyncio.Event()
+
+    def fail_creation(**_):
+        has_failed.set()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(export, "SLOW_CLIENT_SECONDS", 0.01)
+    monkeypatch.setattr(unsent_data, "tempfile", SimpleNamespace(TemporaryFile=fail_creation))
+    reader, writer = await open_connection(await deployment.start_server())
+    writer.write(build_request("to_block=100&format=ndjson", version="1.0"))
+    assert (await read_head(reader))[0] == 200
+
+    await asyncio.wait_for(has_failed.wait(), 60)
+
+    assert list(map(json.loads, (await reader.read()).splitlines())) == dense_leader.list_events()
+    writer.close()
+
+
+async def test_unsent_data_keeps_its_order_across_a_failed_spool(tmp_path, monkeypatch):
+    with contextlib.closing(unsent_data.UnsentData()) as unsent:
+        unsent.append_buffers([b"first "])
+        assert await unsent.spool(tmp_path)
+        unsent.append_buffers([b"second ", b"third "])
+        with monkeypatch.context() as patch:
+            patch.setattr(unsent_data.os, "pwrite", lambda *_: 3)
+            assert not await unsent.spool(tmp_path)
+        unsent.append_buffers([b"last"])
+
+        content = b""
+        while chunk := await unsent.take_chunk():
+            content += chunk
+
+    assert content == b"first second third last"
 
 
 async def test_client_that_a_holder_rejects_is_refused_on_arrival(deployment, leader, monkeypatch):

@@ -279,3 +279,16 @@ async def test_burst_of_a_new_client_does_not_delay_a_known_light_one(monkeypatc
     await asyncio.gather(*(scheduler.run(account, record_start(account.client)) for account in accounts))
 
     assert order.index("light") < 10
+
+
+async def test_admitted_entry_is_served_while_lighter_ones_keep_arriving(monkeypatch):
+    monkeypatch.setattr(fair_queue, "STARVATION_SECONDS", 0)
+    queue, order = FairQueue(capacity=1, max_delay=60), []
+
+    async def run_request(ticket):
+        async with queue.acquire(ticket):
+            order.append(ticket.client)
+            await asyncio.sleep(0)
+
+    await asyncio.gather(*map(run_request, [LIGHT, HEAVY] + [LIGHT] * 100))
+    assert order.index("heavy") == 2

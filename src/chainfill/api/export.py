@@ -203,7 +203,8 @@ class _Export:
                         if error.key in self._chain.reader.replica.state.objects.blobs:
                             raise
                         return False
-                    await unsent.spool(context.settings.scratch_directory)
+                    if not await unsent.spool(context.settings.scratch_directory):
+                        await self._send_chunks(pinned, unsent)
                 await self._send_chunks(pinned, unsent)
         # A complete response also states that the rest of the range has no events.
         await self._confirm_block(pinned, pinned.last_block)

@@ -1,7 +1,9 @@
 """The part of an export's partition that its client has yet to take."""
 
 import asyncio
-import contextlib
+import errno
+import functools
+import logging
 import os
 import tempfile
 from collections import deque
@@ -9,7 +11,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import IO
 
-from chainfill.query.errors import UnavailableError
+logger = logging.getLogger(__name__)
 
 CHUNK_BYTES = 1 << 20
 
@@ -20,7 +22,7 @@ class UnsentData:
     def __init__(self) -> None:
         self._chunks: deque[memoryview] = deque()
         self._file: IO[bytes] | None = None
-        self._read_offset = 0
+        self._read_offset = self._file_size = 0
 
     @property
     def memory_size(self) -> int:
@@ -33,28 +35,38 @@ class UnsentData:
 
     async def take_chunk(self) -> bytes | memoryview:
         """Return an empty chunk at the end. A `memoryview` keeps its whole buffer alive."""
-        if self._file is not None and self._read_offset < self._file.tell():
-            chunk = await asyncio.to_thread(os.pread, self._file.fileno(), CHUNK_BYTES, self._read_offset)
+        if self._file is not None and (size := min(self._file_size - self._read_offset, CHUNK_BYTES)):
+            chunk = await asyncio.to_thread(os.pread, self._file.fileno(), size, self._read_offset)
             self._read_offset += len(chunk)
             return chunk
         return self._chunks.popleft() if self._chunks else b""
 
-    async def spool(self, directory: Path) -> None:
-        def write_chunks(file: IO[bytes] | None, chunks: deque[memoryview]) -> IO[bytes]:
-            file = file or tempfile.TemporaryFile(dir=directory)  # noqa: SIM115 (`close` closes it)
-            file.writelines(chunks)
-            file.flush()
-            return file
+    async def spool(self, directory: Path) -> bool:
+        """Return False if the chunks stay in memory, because the disk is full or fails."""
+
+        def write_chunks(descriptor: int, chunks: list[memoryview], offset: int) -> int:
+            try:
+                for chunk in chunks:
+                    if os.pwrite(descriptor, chunk, offset) < len(chunk):
+                        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+                    offset += len(chunk)
+                return offset
+            finally:
+                os.close(descriptor)
 
         if self._chunks:
-            chunks, self._chunks = self._chunks, deque()
             try:
-                self._file = await asyncio.to_thread(write_chunks, self._file, chunks)
+                self._file = self._file or tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
+                # The thread may outlast `close`, after which the file's descriptor could be another's.
+                write = functools.partial(write_chunks, os.dup(self._file.fileno()), list(self._chunks))
+                self._file_size = await asyncio.shield(asyncio.to_thread(write, self._file_size))
             except OSError as error:
-                raise UnavailableError(f"Cannot write a temporary file: {error.strerror}") from None
+                logger.info("Cannot write a temporary file, so an export keeps its slot: %s", error)
+                return False
+            self._chunks.clear()
+        return True
 
     def close(self) -> None:
         self._chunks.clear()
         if self._file is not None:
-            with contextlib.suppress(OSError):  # The flush after a failed write fails again.
-                self._file.close()
+            self._file.close()

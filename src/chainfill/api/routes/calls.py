@@ -82,11 +82,15 @@ async def get_call_rows(request: web.Request) -> web.StreamResponse:
             data = bytes(COPY_SCHEMA.serialize()) + data
         await send_chunk(request, data)
 
+    async def send_chunks(unsent: UnsentData) -> None:
+        while chunk := await unsent.take_chunk():
+            await send_data(chunk)
+
     table = selection.get_filter(pinned.snapshot.definition)
     expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
 
     async def encode_partition(pages: list[DerivedPage], unsent: UnsentData) -> None:
-        """It does not wait for the client, so a slow one holds neither a slot nor the pages."""
+        """Unless the disk is full, it does not wait for the client, so a slow one holds no slot."""
         async with (
             context.admission.call_reads.acquire(get_ticket()),
             chain.reader.guard_reads(),
@@ -96,16 +100,17 @@ async def get_call_rows(request: web.Request) -> web.StreamResponse:
                 raise UnavailableError("The objects of the response's snapshot may be deleted.")
             async for rows in batches:
                 unsent.append_buffers([await run_in_thread(encode_call_rows, table, rows)])
-                if unsent.memory_size > CHUNK_BYTES:
-                    await unsent.spool(context.settings.scratch_directory)
+                if unsent.memory_size > CHUNK_BYTES and not await unsent.spool(
+                    context.settings.scratch_directory
+                ):
+                    await send_chunks(unsent)
 
     try:
         async with context.admission.open_exports.acquire(get_ticket()):
             for pages in partitions:
                 with closing(UnsentData()) as unsent:
                     await encode_partition(pages, unsent)
-                    while chunk := await unsent.take_chunk():
-                        await send_data(chunk)
+                    await send_chunks(unsent)
             await send_data(ARROW_END_OF_STREAM)
             await end_body(request)
     except BaseException as error:

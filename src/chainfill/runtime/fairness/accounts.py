@@ -42,6 +42,8 @@ class Account:
         self.client = client
         self.load = load
         self.cpu_seconds = 0.0
+        self.spent_seconds: float | None = None
+        """Since its arrival, without the waits that its client asked for. None if it has no deadline."""
         self._prior_cpu_seconds = prior_cpu_seconds
 
     @property

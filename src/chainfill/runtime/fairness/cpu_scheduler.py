@@ -98,12 +98,14 @@ class CpuScheduler:
         """
         token = current_account.set(account)
         try:
+            arrival_time = time.monotonic()
             if self.has_time_left:
                 self._schedule_dispatch()
             elif (can_reject and self.is_full(account.client, account.load)) or not await self._request_slice(
                 account, can_reject
             ):
                 raise OverloadedError
+            account.spent_seconds = time.monotonic() - arrival_time if can_reject else None
             return await self._run_steps(account, coroutine)
         finally:
             coroutine.close()

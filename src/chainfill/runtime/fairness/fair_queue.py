@@ -6,12 +6,15 @@ import math
 import time
 from collections import Counter
 from collections.abc import AsyncIterator
+from itertools import chain
 
 from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
 
 INTERVAL_SAMPLE_WEIGHT = 0.2
+STARVATION_SECONDS = 1.0
+"""Every second slot goes to the oldest entry if that has waited this long, so what was admitted is served."""
 
 _Waiter = tuple[str, asyncio.Future[None]]
 
@@ -40,6 +43,7 @@ class FairQueue:
         self._grant_interval = 0.0
         """The moving average of the seconds between grants while entries wait."""
         self._grant_time = -math.inf
+        self._is_turn_of_oldest = False
 
     @property
     def waiting_count(self) -> int:
@@ -101,7 +105,10 @@ class FairQueue:
         self.running_count -= 1
         decrement_count(self._running_counts, client)
         while self._backlog.length and self.running_count < self.capacity:
-            for entry in self._backlog:
+            oldest = self._is_turn_of_oldest and self._backlog.find_overdue(
+                time.monotonic() - STARVATION_SECONDS
+            )
+            for entry in chain([oldest] if oldest else [], self._backlog):
                 client, grant = entry.item
                 if self.has_slot(client) and not grant.done():
                     break
@@ -110,6 +117,7 @@ class FairQueue:
             self._backlog.remove(entry)
             self._take_slot(client)
             grant.set_result(None)
+            self._is_turn_of_oldest = not self._is_turn_of_oldest
             self._record_grant(entry.arrival_time)
 
     def _record_grant(self, arrival_time: float) -> None:
