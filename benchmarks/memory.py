@@ -75,6 +75,10 @@ def parse_options():
     return parser.parse_args()
 
 
+def read_process_ids(data_directory):
+    return {entry["pid"] for entry in json.loads((data_directory / "processes.json").read_text())}
+
+
 def sample_processes(data_directory, block_count):
     """Yield the supervisor, the processes that it lists, and their descendants."""
     entries = json.loads((data_directory / "processes.json").read_text())
@@ -163,7 +167,7 @@ def collect_samples(options, api):
     first_block, samples, outcomes = api.get_status()["watermark"], [], Counter()
     threading.Thread(target=send_reads, args=(api, outcomes), daemon=True).start()
     (subscriber := threading.Thread(target=read_stream, args=(api,), daemon=True)).start()
-    process_list = (options.data_dir / "processes.json").read_text()
+    first_pids = read_process_ids(options.data_dir)
     with options.csv.open("w", buffering=1, newline="") as file:
         writer = csv.writer(file)
         writer.writerow(Sample._fields)
@@ -174,7 +178,7 @@ def collect_samples(options, api):
             writer.writerows(new_samples)
             samples += new_samples
     print(f"rounds of reads: {dict(outcomes)}; the stream is {'open' if subscriber.is_alive() else 'closed'}")
-    if (options.data_dir / "processes.json").read_text() != process_list:
+    if not first_pids <= read_process_ids(options.data_dir):
         raise ChainfillError("a process restarted")
     return samples
 

@@ -21,7 +21,8 @@ So did a watermark that advanced more slowly than the chain. Three reasons were 
 | Any task advances | A task that fetches the same blocks, fails and starts again is never found |
 | **Chosen:** work between the watermark and a *horizon*, which is the base or the head at the time when the watermark last moved | That work is finite, so it hides a hang only until it is done |
 
-Work is a saved or repaired record, an assurance of the required level, a header above the tip, or a task's advance. A third fetch of the same blocks without a commit does not count. The second must, or the repetition of what an outage has cost would be a stall.
+Work counts only for a definition that has its sources, or a pending config's backfill would hide a stall of the active one.
+It is a saved or repaired record, an assurance of the required level, a header above the tip, or a task's advance. A third fetch of the same blocks without a commit does not count. The second must, or the repetition of what an outage has cost would be a stall.
 
 **Falling behind** means that the backlog has grown in two successive 30 s, with a watermark that moved in the first and is over 30 s old. The backlog is the lag plus the unsaved blocks, so it falls in a backfill that saves out of order.
 The first version compared the minima of three windows, and missed much of a run at 6 calls a second: a catch-up reports the head that it has linked, so `head_block` fell by 160 blocks at a time.

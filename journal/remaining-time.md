@@ -52,3 +52,18 @@ Tasks now report their scan with each heartbeat, a scanned block counts half unt
 With those three, runs of 42 to 73 s gave 90% on `range-cap-2000`, 89% on `range-cap-10-active` and 77% on `range-cap-10-quiet`, which had 46%.
 Many of the other readings were in the last seconds, so the follower's headers are added. Runs of 118 to 147 s then gave 99% on `steps`, 99% on
 `range-cap-2000` and 82% on `range-cap-10-quiet`, whose estimate in the shorter run was about twice the truth until the first ranges were proven. One seed each.
+
+## Until the chain is live
+
+An independent tester (a model) found the estimate 3 to 6 times too short at 10 calls a second, and 113 s at "99.9%". The rate alternated between 0 and twice the truth, and the percentage fell from 72 to 58.
+
+| Was missing | Now |
+|---|---|
+| The recheck, which takes about as many calls as the fetch, in turns of 15 to 45 s | It is part of the work, once for each endpoint. Without a rate limit it may stay slower than the fetch, so its own pace is a lower bound of the time |
+| The follower's logs. Only its headers were counted | 1 call for a block's header and up to 1.5 for its logs, less the share of the rate that new blocks take, times the slowdown that it has shown |
+| Fetched rows. A record comes only every 45 s | The rate counts them, over half of the backfill so far and at most 2 minutes |
+| A memory of the percentage | If a sample shows that it was too high, it rises at half the pace until the estimate has reached it. Only a loss of saved work lowers it |
+
+**Wrong guess.** That memory first kept the earliest estimate, which knew only the sparse start of the chain: 31% after 15 s of 570. While a fifth of the chain has no sample, the density is now taken to grow linearly.
+Adding the follower's time to the recheck's was up to three times too long at the end, where they run together.
+

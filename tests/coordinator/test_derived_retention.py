@@ -50,6 +50,7 @@ async def leader(tmp_path, monkeypatch, request):
     monkeypatch.setattr(runner, "MAX_RETRY_SECONDS", 0.02)
     monkeypatch.setattr(runner, "MERGE_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(derived_pages, "MAX_INLINE_BYTES", 0)
+    monkeypatch.setattr(planning, "HEAD_BLOCK_COUNT", 32)  # Otherwise no block would be history.
     leader = Leader(tmp_path, getattr(request, "param", 0))
     yield leader
     await leader.stop()
@@ -521,4 +522,14 @@ async def test_history_that_fails_holds_up_no_other_blocks(leader, refused_block
 
     assert "is pruned" in leader.driver.get_stall_reason()
     provider.refused_blocks = range(0)
+    await leader.check_rows()
+
+
+async def test_new_blocks_that_are_finalized_at_once_do_not_wait_for_a_backfill(leader):
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    leader.has_backlog = True
+    await leader.start()
+
+    await leader.mine_blocks(10)
+
     await leader.check_rows()

@@ -22,25 +22,29 @@ from unittest import mock
 
 from benchmarks import virtual_processes
 from chainfill.coordinator.derived.runner import TimelineRunner
+from chainfill.coordinator.head import follower
 from chainfill.coordinator.head.linker import Linker
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.storage import ObjectStoreError
 from chainfill.testbed.http import open_response
 from chainfill.worker.tasks.runner import TaskRunner
 from chainfill.worker.tasks.verification.runner import VerificationRunner
+from tests.harness.known_issues import check_expected
 from tests.promises.derived import DERIVED_CONFIG, add_derived_config
 from tests.scenarios.__main__ import seed_generators
 
 
 class Deployment:
-    def __init__(self, directory, profile="small", scale=0.1, edit_config=str, **settings):
+    def __init__(self, directory, profile="small", scale=0.1, edit_config=str, worker_count=1, **settings):
         """`settings` are the simulator's, with `__` for the dot."""
         settings = {key.replace("__", "."): value for key, value in settings.items()}
         simulator = virtual_processes.VirtualSimulator(directory, profile, settings, seed=1, scale=scale)
         self.original_config = simulator.config_path.read_text()
         simulator.config_path.write_text(edit_config(self.original_config))
         self.chain = simulator.chain
-        self.indexer = virtual_processes.VirtualIndexer(simulator.config_path, directory, worker_count=1)
+        self.indexer = virtual_processes.VirtualIndexer(
+            simulator.config_path, directory, worker_count=worker_count
+        )
         self.indexer.start()
 
     def read_statuses(self, max_seconds, is_last=lambda _: False):
@@ -138,26 +142,40 @@ def add_table(name):
     return lambda config: f"{config}\n{table}\n"
 
 
-def check_table_follows_fast_finality_beside_the_backfill_of_an_apply(directory):
+def read_statuses_after_outage(directory):
+    """The outage ends with the start of a config that has a further source."""
+
     def remove_source(config):
         return add_table("first_balances")(
             re.sub(r"(?s)\[sources\.V3Pool\].*?(?=\n\[sources\.(?!V3Pool)|$)", "", config)
         )
 
     settings = {"chain__finality_depth": 2, "chain__block_time": 0.5, "provider__max_block_range": 10}
-    deployment = Deployment(directory, scale=0.5, edit_config=remove_source, **settings)
+    settings |= {"chain__live_creation_interval": 2}
+    deployment = Deployment(directory, scale=0.5, edit_config=remove_source, worker_count=3, **settings)
     status = deployment.read_statuses(300, lambda item: (item["call_frontier"] or 0) > 10_000)[-1]
     assert status["call_frontier"] > 10_000
-    deployment.chain.post("provider", requests_per_second=30, state_blocks=64)
+    deployment.chain.post("provider", requests_per_second=30, state_blocks=128)
     deployment.indexer.kill()
     deployment.indexer.config_path.write_text(add_table("first_balances")(deployment.original_config))
-    time.sleep(5)
+    time.sleep(30)
     deployment.indexer.start()
-
     statuses = deployment.read_statuses(80)[-40:]
-
     assert all(status["pending_config_version"] for status in statuses), statuses[-1]
-    assert max(status["watermark"] - status["call_frontier"] for status in statuses) < 32, statuses[-1]
+    return statuses
+
+
+def check_active_config_catches_up_with_its_table_beside_the_backfill_of_an_apply(directory):
+    statuses = read_statuses_after_outage(directory)
+    assert max(status["head_block"] - status["call_frontier"] for status in statuses) < 32, statuses[-1]
+
+
+def check_known_issue_active_config_catches_up_after_a_long_outage_beside_an_apply(directory):
+    with mock.patch.object(follower, "MAX_LAG_LIMIT", 32):
+        statuses = read_statuses_after_outage(directory)
+    is_at_head = statuses[-1]["head_block"] - statuses[-1]["watermark"] < 32
+    assert is_at_head or any(status["stall_reason"] for status in statuses)
+    check_expected(is_at_head, "the handed-over blocks wait for the pending config")
 
 
 def check_new_blocks_get_their_calls_above_blocks_whose_state_is_gone(directory):

@@ -9,6 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.harness.known_issues import check_expected, mark_known_issue
+
+KNOWN_ISSUE = mark_known_issue("docs/known-issues.md")
 CASES = re.findall(
     r"^def (check_\w+)\(directory\)", Path(__file__).with_name("status_cases.py").read_text(), re.M
 )
@@ -28,7 +31,11 @@ def runner():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize(
+    "case", [pytest.param(case, marks=[KNOWN_ISSUE] * ("known_issue" in case)) for case in CASES]
+)
 def test_status_is_true(runner, case):
     print(case, file=runner.stdin, flush=True)
-    assert (failure := json.loads(runner.stdout.readline())) is None, failure
+    failure = json.loads(runner.stdout.readline())
+    check_expected("KnownIssueError" not in (failure or ""), failure)
+    assert failure is None, failure

@@ -451,7 +451,9 @@ class HeadFollower:
         return min(head_block, last_block)
 
     def _get_lag_limit(self) -> int:
-        return 0 if self.is_stuck else self._lag_limit
+        """Beside a pending config, blocks that are handed over would wait behind its whole backfill."""
+        is_changing = self._state.definition is not None and self._state.pending_definition is not None
+        return 0 if self.is_stuck else MAX_LAG_LIMIT if is_changing else self._lag_limit
 
     def _get_handover_limit(self) -> int:
         if self.is_following:

@@ -140,6 +140,8 @@ class BackfillEstimator:
                         unsaved[kind].remove(task.first_block, min(last_block, task.last_block))
             stages.append(_to_arrays(unsaved))
         seconds = self._estimate_seconds(now, _Backlog(stages, unverified), limits)
+        if self._catch_up_start is not None:  # The follower runs beside the rest of the verification.
+            return Estimate(fraction, None if seconds is None else max(seconds, catch_up_seconds))
         return Estimate(fraction, None if seconds is None else seconds + catch_up_seconds)
 
     def _estimate_fraction(self, unsaved: _Backlog, limits: CallLimits) -> float:

@@ -4,12 +4,12 @@ The other reasons need a recorded failure, which a hang lacks. See journal/bug-s
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.coverage import BlockSet, select_sources
 from chainfill.metastore.operations import Append, Assure, Operation, Repair
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
@@ -58,31 +58,34 @@ class WatermarkMonitor:
     def record_commit(self, operation: Operation, now: float) -> None:
         match operation:
             case Append(record) | Repair(record):
-                if self._record_progress(record.first_block, record.last_block, now):
+                if self._record_progress(record.sources, record.first_block, record.last_block, now):
                     self._fetches.clear()
             case Assure(evidence):
                 # The block check goes on for months at its own pace.
                 is_recheck = any(name.startswith(VerificationMethod.RECHECK) for name in evidence.passes)
                 level = AssuranceLevel.RECHECKED if is_recheck else AssuranceLevel.PROVEN
-                self._record_progress(evidence.first_block, evidence.last_block, now, level)
+                self._record_progress(
+                    evidence.fingerprints, evidence.first_block, evidence.last_block, now, level
+                )
 
     def record_status(self, task: Task, previous: TaskStatus, status: TaskStatus, now: float) -> None:
         """Under a low rate limit, a task fetches for minutes between two commits."""
         if all(now - watch.progress_time < SAMPLE_INTERVAL_SECONDS for watch in self._watches.values()):
             return
+        if (watch := self._watches.get(task.definition_version)) is None or task.is_merge:
+            return
+        sources = select_sources(watch.definition, task.event_mask | task.child_mask)
         stages = (
             (previous.next_block - 1, status.next_block - 1),
             (previous.scanned_block, status.scanned_block),
         )
         for stage, (previous_block, block) in enumerate(stages):
-            if block > max(previous_block, task.first_block - 1) and not task.is_merge:
-                fetches = self._fetches[stage, task.event_mask, task.child_mask]
-                if (
-                    blocks := next((item for item in fetches if not item.overlaps(block, block)), None)
-                ) is None:
-                    continue
+            fetches = self._fetches[stage, task.definition_version, task.event_mask, task.child_mask]
+            blocks = next((item for item in fetches if not item.overlaps(block, block)), None)
+            if blocks is not None and block > max(previous_block, task.first_block - 1):
                 blocks.add(task.first_block, block)
-                self._record_progress(task.first_block, task.last_block, now)
+                fingerprints = [source.fingerprint for source in sources]
+                self._record_progress(fingerprints, task.first_block, task.last_block, now)
 
     def describe_stall(self, now: float) -> str | None:
         """Call at least once a second."""
@@ -103,7 +106,12 @@ class WatermarkMonitor:
         return None
 
     def _record_progress(
-        self, first_block: int, last_block: int, now: float, level: AssuranceLevel = AssuranceLevel.FETCHED
+        self,
+        fingerprints: Collection[str],
+        first_block: int,
+        last_block: int,
+        now: float,
+        level: AssuranceLevel = AssuranceLevel.FETCHED,
     ) -> bool:
         """Return whether any watermark waits for work of `level` in these blocks."""
         watches = [
@@ -112,6 +120,7 @@ class WatermarkMonitor:
             if first_block <= watch.horizon_block
             and last_block > watch.watermark
             and level <= watch.definition.required_level
+            and any(source.fingerprint in fingerprints for source in watch.definition.sources)
         ]
         for watch in watches:
             watch.progress_time = now
