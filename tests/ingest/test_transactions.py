@@ -300,6 +300,63 @@ async def test_a_system_log_has_null_fields_even_with_the_index_of_a_transaction
     assert values == [*[get_values(0, 0)] * 2, nulls, *[get_values(1, 0)] * 2, *[get_values(1, 1)] * 2, nulls]
 
 
+class GasNode(Node):
+    """Has the keys that account for a block's gas. It omits the transaction `omitted_index` of each block."""
+
+    def __init__(self, omitted_index=None, **options):
+        super().__init__(**options)
+        self._omitted_index = omitted_index
+
+    def describe(self, block, index, is_receipt):
+        item = super().describe(block, index, is_receipt) | {"transactionIndex": hex(index)}
+        return item | {"cumulativeGasUsed": hex(index + 1)} if is_receipt else item
+
+    def answer_call(self, call):
+        value = (result := super().answer_call(call)).value
+        if call.method == BLOCK and value:
+            items = [item for index, item in enumerate(value["transactions"]) if index != self._omitted_index]
+            return CallResult(value | {"gasUsed": hex(TRANSACTIONS_PER_BLOCK), "transactions": items})
+        if call.method in (RECEIPT, TRANSACTION) and value:
+            return CallResult() if int(value["transactionIndex"], 16) == self._omitted_index else result
+        return CallResult() if call.method == BLOCK_RECEIPTS and not result.failure else result
+
+
+ALL_METHODS = RECEIPT, TRANSACTION, BLOCK, BLOCK_RECEIPTS
+
+
+@pytest.mark.parametrize("outcome", [Outcome.RATE_LIMITED, Outcome.UNKNOWN_ERROR, None])
+@pytest.mark.parametrize("omitted_index", [3, TRANSACTIONS_PER_BLOCK - 1])
+async def test_an_omitted_transaction_waits_for_an_endpoint_that_fails_or_lags(omitted_index, outcome):
+    honest_node = GasNode(refusals=dict.fromkeys(ALL_METHODS, outcome))
+    fetcher = Fetcher(("from",), GasNode(omitted_index), honest_node)
+    logs = build_batch([build_log(0, omitted_index, 0, compute_hash(0, omitted_index))])
+    with pytest.raises(RpcError, match="no endpoint serves from"):
+        await fetcher.fetch_rows(logs)
+    honest_node.refusals.clear()
+    await fetcher.check_values(logs)
+
+
+async def test_a_paused_endpoint_is_asked_for_an_omitted_transaction():
+    honest_node = GasNode(refusals=dict.fromkeys(ALL_METHODS, Outcome.RATE_LIMITED))
+    fetcher = Fetcher(("from",), honest_node, GasNode(omitted_index=3))
+    await fetcher.check_values(build_logs([1]))
+    honest_node.refusals.clear()
+    await fetcher.check_values(build_logs([5] * 3))
+
+
+@pytest.mark.parametrize(
+    ("node_type", "outcome"), [(GasNode, Outcome.TIMEOUT), (GasNode, None), (Node, Outcome.PRUNED)]
+)
+async def test_a_system_log_needs_no_second_endpoint_that_is_pruned_or_if_gas_proves_it(node_type, outcome):
+    other_node = node_type(refusals=dict.fromkeys(ALL_METHODS, outcome))
+    fetcher = Fetcher(("from",), node_type(), other_node)
+    logs = build_batch([build_log(0, TRANSACTIONS_PER_BLOCK, 0, compute_hash("state sync"))])
+    for _ in range(2):
+        other_node.calls.clear()
+        assert await fetcher.fetch_values(logs) == [{"from": None}]
+    assert outcome is not Outcome.TIMEOUT or not other_node.calls
+
+
 async def test_a_block_without_its_body_does_not_make_system_logs():
     node = Node(refusals=dict.fromkeys([RECEIPT, BLOCK_RECEIPTS, TRANSACTION]))
     answer_call = node.answer_call

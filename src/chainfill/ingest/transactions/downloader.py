@@ -5,7 +5,8 @@ Rules:
 - Each endpoint takes groups of blocks from one queue, so a faster one takes more.
 - What an endpoint cannot serve by any method goes to the others. If none can, the fetch fails.
 - A log is a system log, with null fields, only if an endpoint has served its block without its transaction,
-  and no endpoint that answers has that transaction.
+  and no endpoint that answers has that transaction. One that has not served the block may have it, unless
+  it has pruned the block, or the listed transactions have used all of the block's gas.
 """
 
 import asyncio
@@ -23,6 +24,8 @@ from chainfill.ingest.transactions.responses import (
     RECEIPT,
     TRANSACTION,
     Transaction,
+    get_last_transaction_hash,
+    has_complete_list,
     read_block,
     read_block_receipts,
     read_receipt,
@@ -31,7 +34,7 @@ from chainfill.ingest.transactions.responses import (
 from chainfill.ingest.transactions.routes import BLOCK_METHODS, Route, choose_route, list_methods
 from chainfill.model.config.derived import TransactionField
 from chainfill.model.config.model import MAX_BLOCK
-from chainfill.rpc.calls import CallResult
+from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
@@ -60,6 +63,7 @@ _TRANSIENT_OUTCOMES = (
     Outcome.TIMEOUT,
     Outcome.UNAVAILABLE,
 )
+_PERMANENT_OUTCOMES = Outcome.PRUNED, Outcome.UNSUPPORTED_METHOD
 
 
 @dataclass
@@ -101,6 +105,8 @@ class TransactionDownloader:
         ready.sort(key=lambda index: self._endpoints[index].pause_seconds)  # The first takes a new block.
         queue = deque(_group_blocks(transactions, fields, CONCURRENT_GROUPS * len(ready)))
         served_by: dict[Transaction, int] = {}
+        for transaction in transactions:
+            transaction.lacking_endpoints = {}
 
         async def take_groups(index: int) -> None:
             while queue and (self._endpoints[index].pause_end_time <= now or len(ready) == 1):
@@ -111,21 +117,58 @@ class TransactionDownloader:
 
         await gather_or_cancel(take_groups(index) for _ in range(CONCURRENT_GROUPS) for index in ready)
         for index in sorted(indexes, key=lambda index: self._endpoints[index].pause_end_time):
-            is_paused = self._endpoints[index].pause_end_time > now
+            if self._endpoints[index].pause_end_time > now:
+                await self._complete_system_logs(transactions, fields, priority)
             rest = [item for item in transactions if served_by.get(item) != index]
-            queue = deque(
-                _group_blocks([item for item in rest if not (is_paused and item.is_absent)], fields, 1)
-            )
+            queue = deque(_group_blocks(rest, fields, 1))
             await gather_or_cancel(
                 self._drain(index, queue, fields, priority) for _ in range(CONCURRENT_GROUPS)
             )
+        await self._complete_system_logs(transactions, fields, priority)
         for transaction in transactions:
             if list_methods(transaction, fields):
-                if not transaction.is_absent or any(
-                    value is not None for value in transaction.values.values()
-                ):
-                    raise RpcError(self._describe_failure(transaction, fields))
-                transaction.values = dict.fromkeys(fields)
+                raise RpcError(self._describe_failure(transaction, fields))
+
+    async def _complete_system_logs(
+        self, transactions: Sequence[Transaction], fields: Collection[TransactionField], priority: int
+    ) -> None:
+        """Set the fields to null for those that are known to be no transaction of their block."""
+        absent = (
+            item
+            for item in transactions
+            if item.is_absent
+            and list_methods(item, fields)
+            and all(value is None for value in item.values.values())
+        )
+        queue = deque(list(items) for _, items in groupby(absent, attrgetter("block_hash")))
+
+        async def take_blocks() -> None:
+            while queue:
+                block = queue.popleft()
+                if all(
+                    len(item.lacking_endpoints) == len(self._endpoints) for item in block
+                ) or await self._prove_absence(block, priority):
+                    for item in block:
+                        item.values = dict.fromkeys(fields)
+
+        await gather_or_cancel(take_blocks() for _ in range(min(len(queue), CONCURRENT_GROUPS)))
+
+    async def _prove_absence(self, block: Sequence[Transaction], priority: int) -> bool:
+        """Tell whether an endpoint lists all transactions of the block, and none of `block` among them."""
+        for index in (key for key, has_block in block[0].lacking_endpoints.items() if has_block):
+            client = self._select_endpoint(index, priority)
+            [header] = await client.call([Call(BLOCK, (hex(block[0].block_number), False))], _is_final)
+            receipt = CallResult()
+            if last_hash := get_last_transaction_hash(header.value):
+                [receipt] = await client.call([Call(RECEIPT, (last_hash,))], _is_final)
+            if has_complete_list(header.value, receipt.value, block):
+                return True
+        return False
+
+    def _select_endpoint(self, index: int, priority: int) -> EndpointClient:
+        client = self._client.select_endpoint(index, priority)
+        client.purpose, client.may_hedge = CallPurpose.TRANSACTIONS, priority < MAX_BLOCK
+        return client
 
     async def _drain(
         self, index: int, queue: deque[Blocks], fields: Collection[TransactionField], priority: int
@@ -137,8 +180,7 @@ class TransactionDownloader:
         self, index: int, blocks: Blocks, fields: Collection[TransactionField], priority: int
     ) -> bool:
         """Try every route of one endpoint. Return False if it seems unable to serve further blocks."""
-        state, client = self._endpoints[index], self._client.select_endpoint(index, priority)
-        client.purpose, client.may_hedge = CallPurpose.TRANSACTIONS, priority < MAX_BLOCK
+        state, client = self._endpoints[index], self._select_endpoint(index, priority)
         tried = defaultdict[Transaction, set[str]](set)
         failed = defaultdict[Transaction, Counter[str]](Counter)
         while routes := [
@@ -195,6 +237,8 @@ class TransactionDownloader:
             if result.failure is not None:
                 for item in route.transactions if is_block else [transaction]:
                     item.errors[label] = result.failure.message
+                    if route.method == BLOCK and result.failure.outcome in _PERMANENT_OUTCOMES:
+                        item.lacking_endpoints[index] = False
                 if result.failure.outcome is Outcome.UNSUPPORTED_METHOD:
                     self._endpoints[index].avoid_method(route.method, math.inf)
                     attempt_count = 1
@@ -204,7 +248,7 @@ class TransactionDownloader:
                 read_block_receipts(result.receipts_text or b"", route.transactions)
                 attempt_count = 1 if result.receipts_text else attempt_count
             elif route.method == BLOCK:
-                read_block(result.value, route.transactions)
+                read_block(result.value, route.transactions, index)
                 attempt_count = 1 if result.value else attempt_count
             else:
                 (read_receipt if route.method == RECEIPT else read_transaction)(result.value, transaction)
@@ -216,10 +260,12 @@ class TransactionDownloader:
             f"{endpoint.label}: {transaction.errors.get(endpoint.label) or state.pause_reason or _NO_RESULT}"
             for endpoint, state in zip(self._client.chain.endpoints, self._endpoints, strict=True)
         )
+        remedy = "add an endpoint that keeps old receipts and transactions to rpc_urls"
+        if transaction.is_absent and len(transaction.lacking_endpoints) < len(self._endpoints):
+            remedy = "remove the endpoints that do not serve the block: it may be a system log"
         return (
             f"no endpoint serves {missing} of transaction {transaction.hash} in block "
-            f"{transaction.block_number} ({causes}). If this lasts, add an endpoint that keeps old receipts "
-            "and transactions to rpc_urls"
+            f"{transaction.block_number} ({causes}). If this lasts, {remedy}"
         )
 
 

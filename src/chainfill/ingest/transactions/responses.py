@@ -33,10 +33,14 @@ class Transaction:
     """Its receipt has no `effectiveGasPrice`, so that is the transaction's `gasPrice`."""
     methods_without_recipient: frozenset[str] = frozenset()
     """`RECEIPT` and `TRANSACTION`, if that object has no key `to`. `to` is null only if both have none."""
-    is_absent: bool = False
-    """An endpoint has served its block without it."""
+    lacking_endpoints: dict[int, bool] = field(default_factory=dict)
+    """By index, those that have served its block without it (True), or will never serve the block (False)."""
     errors: dict[str, str] = field(default_factory=dict)
     """The last one of each endpoint, by its label."""
+
+    @property
+    def is_absent(self) -> bool:
+        return any(self.lacking_endpoints.values())
 
     @property
     def has_system_hash(self) -> bool:
@@ -71,12 +75,12 @@ def read_receipt(value: Any, transaction: Transaction) -> None:
     read_block_receipts(msgspec.json.encode([value]), [transaction])
 
 
-def read_block(value: Any, transactions: Sequence[Transaction]) -> None:
+def read_block(value: Any, transactions: Sequence[Transaction], endpoint_index: int) -> None:
     """`value` is a block with full transactions."""
     if not isinstance(value, dict) or not isinstance(items := value.get("transactions"), list):
         return
     block_hash = str(value.get("hash")).lower()
-    by_hash = {str(item.get("hash") if isinstance(item, dict) else item).lower(): item for item in items}
+    by_hash = {_get_hash(item): item for item in items}
     # A node that has pruned the block's body may list no transaction.
     is_complete = bool(items) or _read_integer(value.get("gasUsed")) == 0
     for transaction in transactions:
@@ -84,7 +88,42 @@ def read_block(value: Any, transactions: Sequence[Transaction]) -> None:
             continue
         if isinstance(item := by_hash.get(transaction.hash), dict):
             _apply_transaction(item, transaction)
-        transaction.is_absent |= item is None and is_complete
+        if item is None and is_complete:
+            transaction.lacking_endpoints[endpoint_index] = True
+
+
+def get_last_transaction_hash(block: Any) -> str | None:
+    hashes = _list_hashes(block)
+    return hashes[-1] if hashes else None
+
+
+def has_complete_list(block: Any, last_receipt: Any, absent: Sequence[Transaction]) -> bool:
+    """Tell whether `block` lists none of `absent`, and every transaction that has used gas.
+
+    An omitted one would leave a gap in the indexes, or gas that the last receipt does not count.
+    """
+    if not isinstance(block, dict) or str(block.get("hash")).lower() != absent[0].block_hash:
+        return False
+    hashes, gas_used = _list_hashes(block), _read_integer(block.get("gasUsed"))
+    if not hashes or not isinstance(last_receipt, dict):
+        return not hashes and gas_used == 0
+    return (
+        {item.hash for item in absent}.isdisjoint(hashes)
+        and str(last_receipt.get("blockHash")).lower() == absent[0].block_hash
+        and _read_integer(last_receipt.get("transactionIndex")) == len(hashes) - 1
+        and gas_used is not None
+        and _read_integer(last_receipt.get("cumulativeGasUsed")) == gas_used
+    )
+
+
+def _list_hashes(block: Any) -> list[str]:
+    items = block.get("transactions") if isinstance(block, dict) else None
+    return list(map(_get_hash, items)) if isinstance(items, list) else []
+
+
+def _get_hash(item: Any) -> str:
+    """`item` is a transaction or its hash."""
+    return str(item.get("hash") if isinstance(item, dict) else item).lower()
 
 
 def read_transaction(value: Any, transaction: Transaction) -> None:
