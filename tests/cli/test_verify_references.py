@@ -1,6 +1,7 @@
 """`chainfill verify` trusts nothing that is stored, and needs no optional field of its reference."""
 
 import re
+import threading
 
 import pytest
 from typer.testing import CliRunner
@@ -66,6 +67,19 @@ def test_timestamps_come_from_headers_if_the_logs_of_the_reference_have_none(tes
     assert re.findall(r"^\w+ \((\w+)\): block (\d+)", result.stdout, re.MULTILINE) == [
         ("block_timestamp", "100")
     ]
+
+
+@pytest.mark.parametrize("arguments", [[], ["--receipts"]], ids=["logs", "receipts"])
+def test_reference_that_answers_only_for_headers_is_an_error(testbed, monkeypatch, arguments):
+    chain, reference, is_finished = start_chain(testbed), start_chain(testbed), threading.Event()
+    testbed.call_on_exit(is_finished.set)
+    reference._eth_getlogs = reference._eth_getblockreceipts = lambda *_: is_finished.wait()
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + ROOT_SOURCES))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    monkeypatch.setattr(verify_steps, "STALL_TIMEOUT_SECONDS", 0)
+
+    with pytest.raises(RpcError, match=r"Cannot read the reference: .*time"):
+        run_verify(indexer, indexer.config_path, "--rpc-url", reference.url, *arguments)
 
 
 def test_receipts_that_fail_their_root_are_never_the_reference(testbed, monkeypatch):

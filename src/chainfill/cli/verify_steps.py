@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -145,6 +145,28 @@ async def _adopt_profile(reference: ChainClient, configured: ChainConfig, transp
                 reference.get_head_client(0).report(ObservedProfile(profile))
 
 
+async def _run_unless_stalled(
+    coroutine: Coroutine[object, object, None],
+    get_stall_reason: Callable[[], str | None],
+    count_blocks: Callable[[], int],
+) -> None:
+    """Raises `RpcError` once there has been a reason, and no further block, for `STALL_TIMEOUT_SECONDS`."""
+    task, stalled_seconds, block_count = asyncio.create_task(coroutine), 0.0, 0
+    try:
+        while not (await asyncio.wait([task], timeout=POLL_INTERVAL_SECONDS))[0]:
+            reason, previous_count, block_count = get_stall_reason(), block_count, count_blocks()
+            is_stalled = reason and block_count == previous_count
+            stalled_seconds = stalled_seconds + POLL_INTERVAL_SECONDS if is_stalled else 0.0
+            if stalled_seconds > STALL_TIMEOUT_SECONDS:
+                raise RpcError(f"Cannot read the reference: {reason}")
+        await task
+    except ExceptionGroup as errors:
+        raise get_first_error(errors) from None
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
 async def compare_ranges(
     configured: ChainConfig,
     rpc_url: str | None,
@@ -180,27 +202,26 @@ async def compare_ranges(
         ):
             head_block = stored.status["head_block"] or ranges[-1][1]
             client = ChainClient(chain, transport, permits)
-            if uses_receipts and rpc_url is not None:
-                await _adopt_profile(client, configured, transport)
             verifier = Verifier(client, matcher, head_block, read_stored_logs)
             bar = progress.add_task("Verifying", total=sum(last - first + 1 for first, last in ranges))
-            compare = verifier.compare_with_receipts if uses_receipts else verifier.compare_with_logs
-            with InvalidLogScope(chain.definition.sources, matcher.child_sets).activate():
-                task = asyncio.create_task(compare(ranges))
-            stalled_seconds = 0.0
-            try:
-                while not (await asyncio.wait([task], timeout=POLL_INTERVAL_SECONDS))[0]:
-                    progress.update(bar, completed=verifier.report.block_count)
-                    reason = permits.get_stall_reason(name)
-                    stalled_seconds = stalled_seconds + POLL_INTERVAL_SECONDS if reason else 0.0
-                    if stalled_seconds > STALL_TIMEOUT_SECONDS:
-                        raise RpcError(f"Cannot read the reference: {reason}")
-                await task
-            except ExceptionGroup as errors:
-                raise get_first_error(errors) from None
-            finally:
-                task.cancel()
-                await asyncio.wait([task])
+
+            async def compare() -> None:
+                if uses_receipts and rpc_url is not None:
+                    await _adopt_profile(client, configured, transport)
+                with InvalidLogScope(chain.definition.sources, matcher.child_sets).activate():
+                    await (verifier.compare_with_receipts if uses_receipts else verifier.compare_with_logs)(
+                        ranges
+                    )
+
+            def update_progress() -> int:
+                progress.update(bar, completed=verifier.report.block_count)
+                return verifier.report.block_count
+
+            await _run_unless_stalled(
+                compare(),
+                lambda: permits.get_stall_reason(name) or permits.describe_log_timeouts(name),
+                update_progress,
+            )
             derived = DerivedVerifier(client, Matcher(chain.definition, children), stored)
             if not is_events_only:
                 parts = list(join_parts(event_counts))
