@@ -69,6 +69,7 @@ from chainfill.metastore.manifest import (
     StartLog,
     TimestampPage,
 )
+from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.refetched_rows import find_proposal_changes, find_row_changes
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_unused_fingerprints
 from chainfill.metastore.timestamps import TimestampTimeline
@@ -219,6 +220,8 @@ class Prune:
     last_block: int = MAX_BLOCK
     derived_ranges: Mapping[str, Sequence[tuple[int, int]]] = field(default_factory=dict)
     """By timeline key, the blocks that an operator's command has listed. Needed ones are kept."""
+    record_ids: tuple[str, ...] = ()
+    """Records of sources in use, which lose their blocks above the last one that a definition needs."""
 
 
 @dataclass(frozen=True)
@@ -412,7 +415,12 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case InvalidateSources():
             return _build_invalidation_mutations(state, operation)
         case Prune():
-            return [*_delete_unneeded_rows(state, operation), *_build_prune_mutations(state, operation)]
+            records = (state.records[record_id] for record_id in operation.record_ids)
+            return [
+                *(mutation for record in records for mutation in _drop_unneeded_blocks(state, record)),
+                *_delete_unneeded_rows(state, operation),
+                *_build_prune_mutations(state, operation),
+            ]
         case ActivateConfig():
             changes = find_row_changes(state, *state.query_definitions)
             return [ActivateDefinition(), *_publish_changes(changes)]
@@ -617,6 +625,24 @@ def _delete_unneeded_rows(state: ChainState, prune: Prune) -> list[Mutation]:
         elif ranges:
             mutations.append(SaveDerivedPages(key, timeline.identity, (), ranges))
     return mutations
+
+
+def _drop_unneeded_blocks(state: ChainState, record: ManifestEntry) -> list[Mutation]:
+    """A config that needs the blocks again fetches them, and nothing compares the rows with these."""
+    mutations: list[Mutation] = [RemoveRecords((record.id,))]
+    first_block = record.first_block
+    if (number := find_last_needed_block(state, record)) is not None:
+        mutations.append(AddRecord(record.clip_blocks(BlockId(number, state.get_block_hash(number) or b""))))
+        first_block = number + 1
+    sources = frozenset(key for key in record.sources if key and record.count_source_rows(key))
+    if not sources:
+        return mutations
+    change = Change(ChangeReason.REPAIR, first_block - 1, record.last_block, sources, kind=record.kind)
+    mutations += _publish_changes([change])
+    if record.kind is RecordKind.EVENTS:
+        return mutations + _retire_rows(state, sources, [(first_block, record.last_block)])
+    mutations += _mark_unchecked_blocks(find_dependent_fingerprints(state, sources), first_block, MAX_BLOCK)
+    return [*mutations, ResetChildren(first_block - 1, PRUNE_REASON, 0.0)]
 
 
 def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:

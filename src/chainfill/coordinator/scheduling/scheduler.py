@@ -625,7 +625,10 @@ class Scheduler:
 
     def _get_last_block(self, definition: ChainDefinition) -> int:
         backfill_end_block = -1 if self._state.backfill_end_block is None else self._state.backfill_end_block
-        return min(backfill_end_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
+        if definition.end_block is None:
+            return backfill_end_block
+        gate_ends = (record.last_block for record in self.repairs.list_ungated_records(definition))
+        return min(backfill_end_block, max(gate_ends, default=definition.end_block))
 
     def _is_oversized(self, lease: Lease) -> bool:
         return self.sizer.is_oversized(lease.task, lease.status, self._estimate_remaining_calls(lease))

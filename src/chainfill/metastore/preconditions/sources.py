@@ -2,6 +2,7 @@
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry
+from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.operations import (
     InvalidateSources,
     Prune,
@@ -50,6 +51,12 @@ def _identify_rows(record: ManifestEntry) -> tuple[object, ...]:
 def check_prune(state: ChainState, prune: Prune) -> Rejection | None:
     if used := prune.fingerprints & find_used_fingerprints(state):
         return Rejection(f"the active or the pending config uses sources {', '.join(sorted(used))}")
+    for record_id in prune.record_ids:
+        if (record := state.records.get(record_id)) is None:
+            return Rejection(f"record {record_id} no longer exists")
+        number = find_last_needed_block(state, record)
+        if number is not None and (number == record.last_block or not record.has_block_counts):
+            return Rejection(f"the active or the pending config needs block {number} of record {record_id}")
     return None
 
 

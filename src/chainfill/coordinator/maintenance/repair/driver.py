@@ -225,6 +225,8 @@ class RepairDriver:
         tracker = self._tracker
         while True:
             await self._wait_for_requests()
+            if tracker.decide_clipping():
+                await self._committer.commit(tracker.decide_clipping)
             tracker.now = time.monotonic()
             targets = {create_id(): item for item in select_window(tracker.iterate_targets(is_head=True))}
             for attempt_id, target in targets.items():

@@ -11,6 +11,7 @@ Rules:
 - A creation shows in several records, which are replaced one by one. So once a request finds a changed one,
   it includes them all, and from that block on the watermark stays below the blocks that it has yet to fetch.
 - An operator's request is abandoned if it needs blocks that every endpoint has pruned.
+- A record is repaired if a definition needs some of its blocks. Otherwise it is dropped once it is lost.
 - A new leader continues a request from its `RepairProgress`.
 """
 
@@ -24,7 +25,7 @@ from chainfill.coordinator.maintenance.repair.creation_changes import list_creat
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import clear_checked_blocks
 from chainfill.metastore.assurance import BlockRange
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask, get_start_block
+from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask
 from chainfill.metastore.manifest import (
     ManifestEntry,
     ObjectBlob,
@@ -32,6 +33,7 @@ from chainfill.metastore.manifest import (
     RepairProgress,
     SetUncheckedBlocks,
 )
+from chainfill.metastore.needed_blocks import find_last_needed_block, get_needed_range
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import (
@@ -239,7 +241,7 @@ class RepairTracker:
         return min(first_blocks)
 
     def finish_request(self, request: RepairRequest) -> Sequence[Prune | SetUncheckedBlocks]:
-        """Forget `request`, and return the operations that drop or mark the sources it could not repair.
+        """Forget `request`, and return the operations that drop or mark what it could not repair.
 
         No task can fetch a removed source, and a later config must not reuse its lost or wrong rows.
         """
@@ -254,12 +256,20 @@ class RepairTracker:
         if request.keeps_removed_sources:
             marks = [SetUncheckedBlocks((key,), first, last) for key, first, last in sorted(set(ranges))]
             return clear_checked_blocks(self._state, request) + marks
-        if not ranges:
-            return []
-        fingerprints, first_blocks, last_blocks = zip(*ranges, strict=True)
-        if request.object_key is not None:
-            return [Prune(frozenset(fingerprints), min(first_blocks), max(last_blocks))]
-        return self._build_prunes(fingerprints, min(first_blocks))
+        fingerprints = frozenset(key for key, _, _ in ranges)
+        first_block = min((first for _, first, _ in ranges), default=MAX_BLOCK)
+        if request.object_key is None:
+            return self._build_prunes(fingerprints, first_block)
+        record_ids = tuple(
+            record.id
+            for record in self._state.records.values()
+            if _has_object(record, request.object_key)
+            and not unused.issuperset(filter(None, record.sources))
+            and find_last_needed_block(self._state, record) is None
+        )
+        last_block = max((last for _, _, last in ranges), default=MAX_BLOCK)
+        prune = Prune(fingerprints, first_block, last_block, record_ids=record_ids)
+        return [prune] if fingerprints or record_ids else []
 
     def decide_prunes(self, first_block: int, last_block: int) -> list[Prune]:
         """Return the operation that drops the removed sources of blocks whose saved rows were wrong.
@@ -319,10 +329,40 @@ class RepairTracker:
             if record.id in skipped_ids or (record.last_block > backfill_end_block) != is_head:
                 continue
             skipped_ids.add(record.id)
-            _, definition, mask = target = self._build_target(record, fingerprint)
-            gate_mask = get_gate_mask(definition, record.kind, mask)
-            if self._state.coverage.get_frontier(definition, gate_mask) >= record.last_block:
+            if self._has_gate(target := self._build_target(record, fingerprint)):
                 yield target
+
+    def list_ungated_records(self, definition: ChainDefinition) -> list[ManifestEntry]:
+        """Return the records across `end_block` whose repair needs children from above that block."""
+        state, end_block = self._state, definition.end_block
+        if end_block is None:
+            return []
+        return [
+            record
+            for kind in RecordKind
+            for record in state.get_records(kind, end_block, end_block)
+            if record.last_block > end_block
+            and (self.is_pending(record) or state.assurance.has_wrong_block(record.first_block, end_block))
+            and not self._has_gate(_create_target(record, definition))
+        ]
+
+    def decide_clipping(self) -> list[Prune]:
+        """Return the operation that cuts the ungated records of the head, which stops at `end_block`."""
+        state = self._state
+        record_ids = {
+            record.id
+            for definition in state.definitions
+            for record in self.list_ungated_records(definition)
+            if record.last_block > (state.backfill_end_block or 0)
+            and record.has_block_counts
+            and find_last_needed_block(state, record) != record.last_block
+        }
+        return [Prune(frozenset(), record_ids=tuple(sorted(record_ids)))] if record_ids else []
+
+    def _has_gate(self, target: RepairTarget) -> bool:
+        record, definition, source_mask = target
+        gate_mask = get_gate_mask(definition, record.kind, source_mask)
+        return self._state.coverage.get_frontier(definition, gate_mask) >= record.last_block
 
     def get_pending_blocks(self, record: ManifestEntry) -> BlockRange:
         """Return the first and the last block of the pending `record` that a request has yet to fetch."""
@@ -454,11 +494,7 @@ class RepairTracker:
         """Yield the pending block ranges for which a source in use needs records, with its fingerprint."""
         for kind, definition in product(kinds, self._state.definitions):
             for source in definition.sources:
-                if kind is RecordKind.CHILDREN and not source.factories:
-                    continue
-                start_block, end_block = get_start_block(kind, source), get_end_block(kind, source)
-                if definition.end_block is not None:
-                    end_block = min(end_block, definition.end_block)
+                start_block, end_block = get_needed_range(kind, definition, source)
                 for first_block, last_block in pending.get_blocks(kind, source.fingerprint):
                     blocks = max(first_block, start_block, min_block), min(last_block, end_block)
                     if blocks[0] <= blocks[1]:
@@ -473,13 +509,17 @@ class RepairTracker:
 
     def _build_target(self, record: ManifestEntry, fingerprint: str) -> RepairTarget:
         """Choose the definition that has `fingerprint` and the most other sources of `record`."""
-        targets = []
-        for definition in self._state.definitions:
-            keys = [source.fingerprint for source in definition.sources]
-            if fingerprint in keys:
-                mask = sum(1 << index for index, key in enumerate(keys) if key in record.sources)
-                targets.append(RepairTarget(record, definition, mask))
+        targets = (
+            _create_target(record, definition)
+            for definition in self._state.definitions
+            if any(source.fingerprint == fingerprint for source in definition.sources)
+        )
         return max(targets, key=lambda target: target.source_mask.bit_count())
+
+
+def _create_target(record: ManifestEntry, definition: ChainDefinition) -> RepairTarget:
+    bits = (1 << index for index, item in enumerate(definition.sources) if item.fingerprint in record.sources)
+    return RepairTarget(record, definition, sum(bits))
 
 
 def _has_object(record: ManifestEntry, key: str) -> bool:
