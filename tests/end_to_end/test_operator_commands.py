@@ -17,7 +17,7 @@ from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_prune import ORACLE, TOKEN, format_source, measure_objects, run_prune
 from tests.end_to_end.test_storage_faults import HEAD_BLOCK, intercept_log_requests, start_chain, wait_for_log
-from tests.harness.configs import FETCHED_LEVEL
+from tests.harness.configs import disable_block_check
 from tests.harness.scripted_chain import build_log
 
 
@@ -63,17 +63,20 @@ def test_repair_of_a_removed_chain_fails_and_goes_on_when_the_chain_returns(test
 
 def test_repair_ends_although_no_leader_lasts_for_a_whole_fetch(testbed):
     chain = start_chain(testbed, TOKEN)
-    config = chain.format_config("main") + FETCHED_LEVEL + format_source("Token", TOKEN, "main")
+    # The block check could add the log in place of the repair.
+    config = disable_block_check(chain.format_config("main")) + format_source("Token", TOKEN, "main")
     indexer = testbed.start_indexer(testbed.write_config(config))
-    indexer.wait_for_watermark(HEAD_BLOCK)
+    saved_count = indexer.wait_for_watermark(HEAD_BLOCK)["saved_event_count"]
     chain.add_log(1_005, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[b"omitted"]))
     kill_counts = []
 
     def kill_leader():
-        time.sleep(2.5)  # The leader saves its progress once a second.
-        kill_counts.append(len(indexer.signal_processes("coordinator", signal_number=signal.SIGKILL)))
+        if indexer.api.get_status()["saved_event_count"] == saved_count:
+            time.sleep(2.5)  # The leader saves its progress once a second.
+            kill_counts.append(len(indexer.signal_processes("coordinator", signal_number=signal.SIGKILL)))
 
-    intercept_log_requests(chain, 1_005, kill_leader)
+    # Each new leader's probe may read the block too, but without an address.
+    intercept_log_requests(chain, 1_005, kill_leader, requires_address=True)
     repair = start_command(testbed, indexer, "repair", "main", "--from-block=1005", "--to-block=1005")
 
     assert repair.wait(120) == 0, repair.stdout.read()

@@ -48,12 +48,12 @@ def prune_history(chain, first_block):
     get_logs, chain._eth_getlogs = chain._eth_getlogs, get_recent_logs
 
 
-def intercept_log_requests(chain, block_number, callback):
+def intercept_log_requests(chain, block_number, callback, requires_address=False):
     """Call `callback` before each response that has the logs of a range with `block_number`."""
 
     def answer_request(request):
         for log_filter in request["params"] if request["method"] == "eth_getLogs" else ():
-            if (
+            if (log_filter.get("address") or not requires_address) and (
                 int(log_filter.get("fromBlock", "0x0"), 16)
                 <= block_number
                 <= int(log_filter.get("toBlock", "0x0"), 16)
