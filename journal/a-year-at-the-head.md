@@ -30,7 +30,7 @@ Two days of 0.25 s blocks, in commits of three, had 1,300 records and 2.8 rewrit
 and 790 inline records of each kind had piled up. etcd's file rose from 13 to 34 MiB, and an idle API process from 116 to 135 MiB. A sweep now runs during a backfill too, for the runs that have head records.
 The same run then had 12 to 16 MiB, and 116 to 119. The virtual years were run before this change, which they don't reach, and before checkpoints were compressed.
 
-The real run still fails its test for level memory. The storage processes rose once by 16 MiB, at block 100,000, probably for the 4 MiB buffers of their first large writes. One index process was still rising at 214 MiB,
+That run still failed its test for level memory, which is [traced elsewhere](bug-memory-rises-at-the-head.md). The storage processes rose once by 16 MiB, at block 100,000, probably for the 4 MiB buffers of their first large writes. One index process was still rising at 214 MiB,
 where the two others had stopped at about 260, which is what building a key run takes. A trace of the leader's allocations showed only unmerged records and the block tree's links, which end at 16,384.
 
 ## What still grows
@@ -38,7 +38,7 @@ where the two others had stopped at about 260, which is what building a key run 
 | | With | Bound |
 |---|---|---|
 | Segments and derived pages | Events: one for 165,000, and one for 58,000 | None. A logarithmic count would need objects of gigabytes, which each repair and merge would rewrite |
-| A block's commits, from 1.9 to 5 ms, and the search for merges, from 1.5 to 6 ms | Derived pages. Each step counts the inline ones, and `choose_merge` visits all every 2 s | None. Extrapolated, ten times the events take 35 ms a block |
+| A commit of derived rows | Derived pages, whose list it copies. It no longer counts the inline ones, and the search for merges visits only those near new ones | None |
 | Key runs | Events: one for 8 GiB, and a logarithmic tail | The cache's budget |
 | Assurance ranges | Downtimes, whose blocks are not proven | 4,096 in each set |
 | The change feed | Reorgs | 16,384 entries, and then 16 bytes each up to 4 MiB. The first check of a cursor that is older than all of them takes 8 ms |

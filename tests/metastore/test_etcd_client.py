@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 
 import psutil
 import pytest
+from h2.connection import H2Connection
 
 from chainfill.metastore.backends.etcd.client import EtcdClient
 from chainfill.metastore.backends.etcd.messages import RangeRequest
@@ -30,6 +32,15 @@ async def create_client():
 
 async def test_watch_delivers_changes(etcd_location):
     await assert_watch_delivers_changes(etcd_location)
+
+
+async def test_connection_remembers_only_its_last_calls(etcd_location, create_client):
+    client, url = create_client(etcd_location), etcd_location.urls[0]
+    for _ in range(30):
+        await asyncio.gather(*(client.call(url, RangeRequest(b"key"), 60) for _ in range(100)))
+
+    connections = [item for item in gc.get_objects() if type(item) is H2Connection]
+    assert max(len(item._closed_streams) for item in connections) == 2048
 
 
 async def test_watches_beyond_the_stream_limit_of_the_gateway_block_no_call(etcd_location, create_client):

@@ -9,6 +9,7 @@ from grpclib.client import Channel
 from grpclib.config import Configuration
 from grpclib.encoding.base import CodecBase
 from grpclib.protocol import H2Protocol
+from h2.connection import H2Connection
 from pure_protobuf.message import BaseMessage
 
 TCP_TIMEOUT_SECONDS = 3.0
@@ -18,6 +19,10 @@ The kernel of an overloaded member still acknowledges, so overload causes no new
 """
 KEEPALIVE_SECONDS = 15.0
 """Pings detect a dead connection that is idle or behind a proxy. etcd refuses more than one in 5 seconds."""
+
+# Each call is a stream. The default of 65,536 takes hours to fill, and then 10 MB for each connection.
+# A frame for a stream that has been forgotten only ends the connection.
+H2Connection.MAX_CLOSED_STREAMS = 2048
 
 
 class _MessageCodec(CodecBase):
