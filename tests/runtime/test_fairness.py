@@ -246,25 +246,31 @@ async def test_subtask_is_charged_to_its_request():
     assert account.cpu_seconds >= 20 * TIME_SLICE_SECONDS
 
 
-async def test_queue_refuses_on_arrival_what_its_recent_rate_cannot_serve(monkeypatch):
-    clock = SimpleNamespace(monotonic=lambda: now)
-    monkeypatch.setattr(fair_queue, "time", clock)
+@pytest.mark.parametrize(
+    ("slow_count", "ticket", "expected_count"),
+    [(2, HEAVY, 3), (1, HEAVY, 20), (2, LIGHT, 20)],
+    ids=["standing backlog", "drained backlog", "lighter client"],
+)
+async def test_queue_refuses_on_arrival_what_its_current_rate_cannot_serve(
+    monkeypatch, slow_count, ticket, expected_count
+):
+    monkeypatch.setattr(fair_queue, "time", SimpleNamespace(monotonic=lambda: now))
     queue, now, waiters = FairQueue(capacity=1, max_delay=60), 0.0, []
     await queue.take_slot(HEAVY)
-    waiter = asyncio.create_task(queue.take_slot(HEAVY))
+    slow_waiters = [asyncio.create_task(queue.take_slot(HEAVY)) for _ in range(slow_count)]
     await asyncio.sleep(0)
     now = 10.0
     queue.release_slot(HEAVY.client)
-    await waiter
+    await slow_waiters[0]
 
-    while not queue.is_full(HEAVY):
-        waiters.append(asyncio.create_task(queue.take_slot(HEAVY)))
+    while len(waiters) < 20 and not queue.is_full(ticket):
+        waiters.append(asyncio.create_task(queue.take_slot(ticket)))
         await asyncio.sleep(0)
 
-    assert len(waiters) == 4 and not queue.is_full(LIGHT)
-    for waiter in waiters:
+    assert len(waiters) == expected_count
+    for waiter in *slow_waiters, *waiters:
         waiter.cancel()
-    await asyncio.wait(waiters)
+    await asyncio.wait([*slow_waiters, *waiters])
 
 
 async def test_burst_of_a_new_client_does_not_delay_a_known_light_one(monkeypatch):

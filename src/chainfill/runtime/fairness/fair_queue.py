@@ -55,7 +55,8 @@ class FairQueue:
             return False
         level, now = get_level(ticket.load), time.monotonic()
         is_delayed = self._backlog.find_overdue(now - self._max_delay / 2, level) is not None
-        if now - self._grant_time < self._max_delay:
+        # The interval says nothing about a level of which no entry has waited through the last grant.
+        if self._backlog.find_overdue(self._grant_time, level) is not None:
             is_delayed |= self._backlog.get_weight(level) * self._grant_interval > self._max_delay / 2
         return is_delayed or self._backlog.is_full(level, now)
 
@@ -123,7 +124,6 @@ class FairQueue:
     def _record_grant(self, arrival_time: float) -> None:
         now = time.monotonic()
         interval = now - max(self._grant_time, arrival_time)
-        is_outdated = now - self._grant_time > (self._max_delay or 0)
-        weight = 1.0 if is_outdated else INTERVAL_SAMPLE_WEIGHT
+        weight = 1.0 if arrival_time > self._grant_time else INTERVAL_SAMPLE_WEIGHT
         self._grant_interval += weight * (interval - self._grant_interval)
         self._grant_time = now
