@@ -5,6 +5,7 @@ from tests.scenarios.faults import (
     GETH_PRUNED,
     INTERNAL_ERROR,
     UNSUPPORTED,
+    After,
     Cycle,
     Delay,
     During,
@@ -54,6 +55,21 @@ ROWS = [
         for name, fault in QUERY_FAILURES.items()
         for index, seconds in ((1, 0), (0, 1))
         for faults in [([When(lambda call, seconds=seconds: call.seconds >= seconds, fault)], [])]
+    ),
+    Scenario(
+        "endpoint_hangs_while_its_responses_are_tested",
+        EXACT,
+        [
+            After(
+                lambda call: call.stage == Stage.RESTART and call.seconds > 2,
+                Delay(1_000, Route.BLOCKS | Route.OTHER),
+            )
+        ],
+        Chain(3_000, own=range(1, 3_001, 3), other=(), finality_depth=64),
+        variants=WITH_ROOT,
+        other_endpoints=[Endpoint(Delay(0.05, Route.BLOCKS))],
+        restart_block=300,
+        timeout_seconds=50,
     ),
     Scenario(
         "ranges_of_over_4_blocks_omit_logs_for_20_seconds",

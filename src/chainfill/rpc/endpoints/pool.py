@@ -192,6 +192,7 @@ class EndpointPool:
         chains = [chain for chain in self._chains.values() if chain.requests]
         permits = [permit for chain in chains for permit in self._start_probes(chain, now)]
         permits += (permit for chain in chains for permit in self._refuse_paused_requests(chain, now))
+        permits += (permit for chain in chains for permit in self._refuse_failing_admissions(chain))
         while True:
             next_time = self._requeue_time if chains else math.inf
             # A batch needs several free slots of a window at once, which later requests must leave to it.
@@ -600,20 +601,40 @@ class EndpointPool:
                 and (state := chain.endpoints[request.endpoint_index]).is_paused
             ):
                 pause_seconds = state.limiter.get_pause_seconds(now)
-                if request.is_admission and self._must_admission_wait(chain, state, pause_seconds):
+                if request.is_admission and self._must_admission_wait(chain, pause_seconds):
                     continue
                 self._remove(chain, ticket)
                 limits = state.get_limits()
                 permits.append(Permit(ticket, request.endpoint_index, 1, limits, pause_seconds=pause_seconds))
         return permits
 
-    def _must_admission_wait(self, chain: ChainEndpoints, state: EndpointState, pause_seconds: float) -> bool:
+    def _refuse_failing_admissions(self, chain: ChainEndpoints) -> list[Permit]:
+        """End the tests of a failing endpoint's responses, so that another endpoint serves their blocks.
+
+        Each of their calls may take a timeout. A probe holds up no task, and lets the endpoint recover.
+        """
+        permits = []
+        for index, state in enumerate(chain.endpoints):
+            if state.is_healthy or state.is_paused or state.probe_id or not self._has_replacement(chain):
+                continue
+            for key, queue in chain.queues.items():
+                for _, ticket in queue if key.is_pinned and key.endpoint_mask == 1 << index else ():
+                    if ticket in chain.requests and chain.requests[ticket][0].is_admission:
+                        self._remove(chain, ticket)
+                        permits.append(
+                            Permit(ticket, index, 1, state.get_limits(), pause_seconds=REQUEUE_INTERVAL)
+                        )
+        return permits
+
+    def _must_admission_wait(self, chain: ChainEndpoints, pause_seconds: float) -> bool:
         """An admission may need more calls than fit between two pauses, and would then never end."""
-        has_replacement = any(
-            other.is_healthy and other.is_admitted(MAX_BLOCK) and self._serves_all_blocks(chain, other)
-            for other in chain.endpoints
+        return pause_seconds <= MAX_ADMISSION_PAUSE_SECONDS or not self._has_replacement(chain)
+
+    def _has_replacement(self, chain: ChainEndpoints) -> bool:
+        return any(
+            state.is_healthy and state.is_admitted(MAX_BLOCK) and self._serves_all_blocks(chain, state)
+            for state in chain.endpoints
         )
-        return pause_seconds <= MAX_ADMISSION_PAUSE_SECONDS or not has_replacement
 
     def _start_probes(self, chain: ChainEndpoints, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
