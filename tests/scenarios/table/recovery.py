@@ -123,6 +123,18 @@ ROWS = [
         timeout_seconds=120,
     ),
     Scenario(
+        "checks_of_the_recheck_omit_logs_for_one_address",
+        EXACT,
+        [RANGE_CAP, Since(Stage.RESTART, Omit(lambda _, call: len(call.addresses) == 1, Route.RANGE))],
+        Chain(20_000, own=Scattered(1_500), other=Scattered(50)),
+        variants=WITH_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        chain_options={"required_assurance": "fetched"},
+        address_count=3,
+        restart_block=19_999,
+        timeout_seconds=120,
+    ),
+    Scenario(
         "blocks_above_the_result_cap_are_rechecked_at_200_ms",
         EXACT,
         [cap_results(100), LATENCY],

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from chainfill.ingest.admission.ranges import examine_response
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.recheck.cursor import BlockRange
-from chainfill.ingest.sources.get_logs.batch import Batch
+from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
 from chainfill.ingest.sources.get_logs.gap_checks import CLEAN_RISK, Check
 from chainfill.model.logs import LogBatch
@@ -67,6 +67,8 @@ class RangeReader:
         self._client = client
         self._check_count = self._failed_count = 0
         self._error_counts: Counter[ReferenceLog] = Counter()
+        self._omitted_check: tuple[CheckTargets, CheckResult] | None = None
+        self._has_examined_check = False
 
     async def read_anchored_range(self, log_filter: LogFilter, query: BlockRange) -> CallResult:
         """A stored log in its last block is the evidence. Raises `RefusedFilterError`."""
@@ -153,6 +155,8 @@ class RangeReader:
             ]
             if pending and failure_count >= MAX_CHECK_FAILURES:
                 raise MissingRangeError(f"nothing shows that it has the logs through block {last_block}")
+            if pending and failure_count == MAX_PROMPT_FAILURES:
+                await self._examine_check()
             if pending and failure_count > MAX_PROMPT_FAILURES:
                 await wait_before_retry(failure_count - MAX_PROMPT_FAILURES)
         return [best[query] for query in queries]
@@ -170,6 +174,12 @@ class RangeReader:
             for (number, timestamp), header in zip(stored, headers, strict=True)
             if header is not None and header.timestamp != timestamp
         }
+
+    async def _examine_check(self) -> None:
+        """The shape of a check may have a persistent fault, which a workaround avoids. Once for each task."""
+        if self._omitted_check is not None and not self._has_examined_check:
+            self._has_examined_check, (targets, check) = True, self._omitted_check
+            await targets.examine_check(check, self.limits.lowest_block)
 
     def _is_fault_known(self, last_block: int) -> bool:
         limits = self.limits
@@ -289,6 +299,8 @@ class RangeReader:
         is_hint = target == context.limits.highest_reference_log
         if is_hint and outcomes and not outcomes[0].has_passed and not await self._has_header(target):
             check, outcomes = check._replace(checks=[]), []
+        if outcomes and not outcomes[0].has_passed and outcomes[0].has_log_array:
+            self._omitted_check = CheckTargets(self._client, context, set()), outcomes[0]
         if outcomes:
             self._error_counts.pop(target, None)
         elif not check.checks:
