@@ -23,7 +23,7 @@ The tester's script then had no wrong answer in 5 of 5 reorgs.
 ## An outage of all endpoints
 
 A second independent tester (a model) showed that trigger on the real system, for the confirmation and for the second read: after 10 to 18 s without either endpoint, a block that the faster one had wrong was served as `rechecked`.
-The first fix covered the usual order of events. Reading it against that report showed four more orders:
+The first fix covered the usual order of events. Reading it against that report showed five more orders:
 
 | Order | Now |
 |---|---|
@@ -31,8 +31,9 @@ The first fix covered the usual order of events. Reading it against that report 
 | A block's deadline of 30 s has passed during the outage | It lasts for 10 s beyond the recovery |
 | The other's poll began in the outage, and fails after the recovery | That failure does not mark it as silent |
 | The term changes meanwhile, and inherits a mark | An endpoint that was silent under the last leader gets 0.9 s for its first answer |
+| An endpoint fails the first poll of a term | It gets the same 6.5 s as under a running leader, unless it was silent before |
 
-The six rows `new_log_is_omitted_after_*_of_both_endpoints` had a wrong read before, and are exact.
+The six rows `new_log_is_omitted_after_*_of_both_endpoints` and the one of the last order had a wrong read before, and are exact. The tester's script had no wrong answer with dropped packets, 503 or a restart.
 
 ## A blocked event loop
 

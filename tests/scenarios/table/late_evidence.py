@@ -9,6 +9,7 @@ from tests.scenarios.faults import (
     Alter,
     Backend,
     Delay,
+    During,
     EditLogs,
     HttpStatus,
     Lag,
@@ -21,7 +22,7 @@ from tests.scenarios.faults import (
     When,
     cap_results,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import LATE_BLOCK, until_block
 from tests.scenarios.table.head import ALTERED_NEW_LOGS, FAST_CHAIN, LONG_CHAIN, OWN_CHAIN, follow
 
@@ -98,6 +99,15 @@ LATE_RECEIPTS = {
 SECOND_READ = {"variants": WITHOUT_ROOT, "chain_options": {"required_assurance": "rechecked"}}
 
 ROWS = [
+    Scenario(
+        "new_log_is_omitted_while_the_honest_endpoint_fails_the_first_poll_of_a_term",
+        EXACT,
+        [Omit(is_late_log, Route.DATA)],
+        MEDIUM_CHAIN,
+        other_endpoints=[Endpoint(During(Stage.RESTART, OUTAGES["errors"], seconds=4))],
+        restart_block=320,
+        **SECOND_READ,
+    ),
     *(
         follow(
             f"new_log_is_omitted_after_{seconds}_seconds_of_{name}_of_both_endpoints",

@@ -154,6 +154,8 @@ class EndpointPoller:
 
     async def poll_head(self) -> None:
         source, schedule, start_time = self.source, self.schedule, get_running_time()
+        if source.shown_running_time == -math.inf and not self._was_silent:
+            source.shown_running_time = start_time
         needs_samples = self.needs_samples(time.monotonic())
         source.is_sampling = needs_samples
         try:

@@ -146,8 +146,7 @@ class RecheckQueries:
 
     def _is_awaited(self, index: int) -> bool:
         source = self._sources[index]
-        shown_time = source.shown_running_time if source.last_head else -math.inf
-        is_down = source.is_silent and get_running_time() - shown_time > SILENCE_SECONDS
+        is_down = source.is_silent and get_running_time() - source.shown_running_time > SILENCE_SECONDS
         is_down = is_down and not (source.is_awaited or self._has_shared_outage())
         return not (is_down or source.has_finalized_fork or index in self.overdue_indexes)
 

@@ -89,7 +89,7 @@ class HeadSource:
     is_overdue: bool = False
     """A poll takes much longer than the last one, so the other endpoints confirm blocks without it."""
     shown_running_time: float = -math.inf
-    """Of `last_head`, by `get_running_time`."""
+    """Of `last_head`, or of the first poll unless it was silent before. By `get_running_time`."""
     retry_running_time: float = -math.inf
     """When another endpoint has last recovered from an outage that this one has shared."""
     polls: deque[Poll] = field(default_factory=lambda: deque(maxlen=MAX_POLL_COUNT))
