@@ -19,8 +19,10 @@ from chainfill.query.errors import UnavailableError
 from chainfill.query.scan import scanner
 from chainfill.query.segments import segment_reads
 from chainfill.runtime.fairness.errors import OverloadedError
+from tests.api.log_clients import FilterClient, SocketClient
 from tests.api.scripted_leader import build_config
 from tests.api.test_admission import LOCAL_HEADERS, build_request, open_connection, read_head
+from tests.api.test_log_filters import SWAPS, list_logs
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 from tests.harness.waiting import wait_until_async
 
@@ -237,3 +239,46 @@ async def test_pages_are_shorter_while_other_clients_leave_theirs_unread(deploym
     assert sizes[1] < sizes[0] <= 3 << 20
     for _, writer in connections:
         writer.close()
+
+
+async def test_response_of_any_size_leaves_half_of_the_budget(tmp_path):
+    control, capacity = create_access_control(tmp_path), access.MAX_UNSENT_BYTES_PER_PROCESS
+    async with (
+        control.open_request(access.Client("first"), False) as first,
+        control.open_request(access.Client("second"), False) as second,
+    ):
+        first.hold_response(2 * capacity)
+
+        with pytest.raises(UnavailableError, match="unread responses"):
+            second.hold_response(capacity // 2)
+        second.hold_response(capacity // 4)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("client_type", [None, FilterClient, SocketClient])
+async def test_followers_get_short_messages_while_other_clients_fill_the_budget(
+    deployment, leader, monkeypatch, client_type
+):
+    monkeypatch.setattr(access, "MAX_UNSENT_BYTES_PER_PROCESS", 1 << 20)
+    leader.swaps_per_pool = 300
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    initialize, controls = access.OpenRequest.__init__, []
+    monkeypatch.setattr(
+        access.OpenRequest,
+        "__init__",
+        lambda *arguments: controls.append(arguments[1]) or initialize(*arguments),
+    )
+    await server.get("")
+    controls[0]._unsent_byte_count = access.MAX_UNSENT_BYTES_PER_PROCESS
+
+    if client_type is None:
+        subscriber = await server.subscribe(from_block=95)
+        await subscriber.read_until("events", to_block=100)
+        await leader.mine_blocks(2)
+        await subscriber.read_until("events", to_block=102)
+        assert subscriber.events == leader.list_events(95)
+    else:
+        client = await client_type.create([server], SWAPS | {"fromBlock": hex(95)})
+        await leader.mine_blocks(2)
+        await client.wait_for_logs(list_logs(leader, 95))

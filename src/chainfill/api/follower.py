@@ -18,7 +18,14 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.cursor_checks import find_cursor_change
 from chainfill.query.cursors import Cursor
 from chainfill.query.filters import EventFilter
-from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end, get_position
+from chainfill.query.positions import (
+    AFTER_LAST,
+    Position,
+    ScanRange,
+    get_block_end,
+    get_position,
+    round_to_position,
+)
 from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
@@ -60,7 +67,10 @@ class Follower(Generic[ContentT]):
         selection: Selection[EventFilter],
         cursor: Cursor,
         renderer: Renderer[ContentT],
+        get_spare_bytes: Callable[[], int],
     ) -> None:
+        """A message stays below `get_spare_bytes`, so that it need not wait for other clients' reads."""
+        self._get_spare_bytes = get_spare_bytes
         self.cursor = cursor
         self._context = context
         self._chain = chain
@@ -94,15 +104,25 @@ class Follower(Generic[ContentT]):
         self, pinned: PinnedRange, logs: LogBatch, resume: Position | None
     ) -> RenderedEvents[ContentT]:
         prefix = next(split_by_data_size(logs, MAX_MESSAGE_DATA_BYTES, descending=False))
+        content, max_bytes = self._renderer.render(pinned, prefix), self._get_max_content_bytes()
+        while len(content) > max_bytes:
+            count = round_to_position(prefix, max(1, len(prefix) * max_bytes // len(content)))
+            if not 0 < count < len(prefix):
+                break
+            content = self._renderer.render(pinned, prefix := prefix.slice(0, count))
         if is_truncated := len(prefix) < len(logs):
             resume = get_position(prefix, len(prefix) - 1)
-        return RenderedEvents(self._renderer.render(pinned, prefix), resume, is_truncated)
+        return RenderedEvents(content, resume, is_truncated)
+
+    def _get_max_content_bytes(self) -> int:
+        return self._get_spare_bytes() * 7 // 8  # The rest is for the separators and the envelope.
 
     def render_shared_read(
         self, snapshot: Snapshot, scan_range: ScanRange, shared: SharedRead
     ) -> RenderedEvents[ContentT]:
         key = (self._renderer.key, snapshot.finalized_block)
-        if (events := shared.rendered.get(key)) is None:
+        events = shared.rendered.get(key)
+        if events is None or len(events.content) > self._get_max_content_bytes():
             logs = scans.filter_joined_logs(shared.logs, self._selection.get_filter(snapshot.definition))
             events = self._render_events(
                 PinnedRange(snapshot, scan_range, self._selection), logs, shared.resume

@@ -45,10 +45,10 @@ MAX_OPEN_REQUESTS_PER_PROCESS = 8192
 MAX_UNSENT_BYTES_PER_CLIENT = 64 << 20
 """On one process, of large responses that the client has not read yet."""
 MAX_UNSENT_BYTES_PER_PROCESS = 128 << 20
-"""A response may take half of what is left, so the largest ones are refused first."""
+"""A response may take half of what is left, so the largest ones are refused first. One at a time may be
+larger than half of the whole, and counts as that half."""
 RENDERED_ROW_BYTES = 1024
 """A little more than a typical event's JSON."""
-MIN_SHORTENED_ROW_COUNT = LARGE_RESPONSE_BYTES // RENDERED_ROW_BYTES
 REFRESH_TIMEOUT_SECONDS = 5.0
 """A request waits this long for the keys, if their lease has expired."""
 EXPIRED_LEASE_MESSAGE = "The server cannot read the API keys from the metadata store."
@@ -159,22 +159,24 @@ class OpenRequest:
             return
         access, name = self._access, self.client.name
         decrement_count(access._unsent_byte_counts, name, self._held_byte_count)
-        access._unsent_byte_count -= self._held_byte_count
+        access._unsent_byte_count -= min(self._held_byte_count, MAX_UNSENT_BYTES_PER_PROCESS // 2)
         self._held_byte_count = 0
         if byte_count > LARGE_RESPONSE_BYTES:
             access._check_unsent_bytes(name, byte_count)
             self._held_byte_count = byte_count
             access._unsent_byte_counts[name] += byte_count
-            access._unsent_byte_count += byte_count
+            access._unsent_byte_count += min(byte_count, MAX_UNSENT_BYTES_PER_PROCESS // 2)
 
-    def limit_row_count(self, row_count: int) -> int:
-        """Return a page size that `hold_response` is likely to admit beside the other responses."""
-        if row_count <= MIN_SHORTENED_ROW_COUNT:
-            return row_count
+    def get_spare_bytes(self) -> int:
+        """Return a size that the other clients' unread responses leave to `hold_response`. Never 0."""
         access = self._access
         own_count = access._unsent_byte_counts[self.client.name]
-        byte_count = (MAX_UNSENT_BYTES_PER_PROCESS - access._unsent_byte_count - own_count) // 2
-        return min(row_count, max(MIN_SHORTENED_ROW_COUNT, byte_count // RENDERED_ROW_BYTES))
+        free_count = MAX_UNSENT_BYTES_PER_PROCESS - access._unsent_byte_count
+        return max((free_count - own_count) // 2, LARGE_RESPONSE_BYTES)
+
+    def limit_row_count(self, row_count: int) -> int:
+        """Return a page size that is likely to fit into `get_spare_bytes`."""
+        return min(row_count, self.get_spare_bytes() // RENDERED_ROW_BYTES)
 
     def interrupt(self, error: QueryError) -> None:
         """Cancel the request's handler from another task, and raise `error` in its place."""
@@ -351,11 +353,11 @@ class AccessControl:
         self._request_count += 1
 
     def _check_unsent_bytes(self, name: str, byte_count: int) -> None:
-        """A response of any size is admitted if the client has no other, and half of the budget is left."""
+        """A response of any size is admitted if the client has no other, and three quarters are left."""
         own_count, capacity = self._unsent_byte_counts[name], MAX_UNSENT_BYTES_PER_PROCESS
         if own_count and own_count + byte_count > MAX_UNSENT_BYTES_PER_CLIENT:
             raise _create_unread_error() from OverloadedError()
-        if min(own_count + 2 * byte_count, capacity // 2) > capacity - self._unsent_byte_count:
+        if min(own_count + 2 * byte_count, capacity * 3 // 4) > capacity - self._unsent_byte_count:
             raise UnavailableError(
                 f"The server is near its maximum of {capacity >> 20} MiB of unread responses, and this one "
                 f"has {byte_count:,} bytes."

@@ -150,7 +150,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
     def __init__(
         self, context: Context, chain: Chain, request: OpenRequest, subscriber: Subscriber | None = None
     ) -> None:
-        self.filters = FilterCalls(context, chain, request.client)
+        self.filters = FilterCalls(context, chain, request)
         self._context = context
         self._chain = chain
         self._request = request

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from chainfill.api.auth.access import Client
+from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import Chain, Context
 from chainfill.api.jsonrpc.coverage import MissingTopicsError, UncoveredFilterError, check_topics
 from chainfill.api.jsonrpc.criteria import Criteria, load_criteria
@@ -24,6 +24,8 @@ from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS
 MAX_POLL_BYTES = 8 << 20
 MAX_POLL_SECONDS = 1.0
 """A poll that has reached either limit leaves the further logs to the next one."""
+MAX_CHUNK_BYTES = 8 << 20
+"""The JSON of one read. With less to spare in the process's budget, a poll ends after its first logs."""
 RETRY_SECONDS = 0.1
 UNAVAILABLE_FILTER_ID = "0x" + "f" * 32
 OVER_QUOTA_FILTER_ID = "0x" + "f" * 31 + "e"
@@ -74,10 +76,11 @@ async def _has_indexed_event(chain: Chain, fields: FilterObject) -> bool:
 
 
 class FilterCalls:
-    def __init__(self, context: Context, chain: Chain, client: Client) -> None:
+    def __init__(self, context: Context, chain: Chain, request: OpenRequest) -> None:
         self._context = context
         self._chain = chain
-        self._client = client
+        self._request = request
+        self._client = request.client
         self._filters: dict[str, OpenFilter] = {}
 
     @property
@@ -108,7 +111,7 @@ class FilterCalls:
             chain_key = self._chain.reader.replica.chain_key
             file = await self._context.filters.open_filter(self._client, chain_key, filter_id)
             criteria = load_criteria(chain_key, file.criteria)
-            watch = LogWatch(self._context, self._chain, criteria, file.state, file)
+            watch = LogWatch(self._context, self._chain, criteria, file.state, file, self._request)
             self._filters[filter_id] = OpenFilter(file, criteria, watch, [])
         return self._filters[filter_id]
 
@@ -129,7 +132,8 @@ class FilterCalls:
                 byte_count += sum(map(len, removed)) + sum(map(len, added))
                 item.has_logs |= bool(logs)
                 item.has_new_logs |= bool(added)
-                is_full = byte_count >= MAX_POLL_BYTES or time.monotonic() - start_time >= MAX_POLL_SECONDS
+                max_bytes = min(MAX_POLL_BYTES, self._request.get_spare_bytes() - MAX_CHUNK_BYTES)
+                is_full = byte_count >= max(max_bytes, 1) or time.monotonic() - start_time >= MAX_POLL_SECONDS
                 if is_full or not item.watch.has_more:
                     return item.check_results()
                 await asyncio.sleep(0)

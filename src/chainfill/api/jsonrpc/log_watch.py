@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import Chain, Context
 from chainfill.api.follower import MAX_MESSAGE_DATA_BYTES, Follower, Renderer, create_cursor
 from chainfill.api.jsonrpc.coverage import (
@@ -212,7 +213,13 @@ class LogWatch:
     """Keeps `state` and `sent_logs` equal to what it has returned, also if a method raises."""
 
     def __init__(
-        self, context: Context, chain: Chain, criteria: Criteria, state: WatchState, sent_logs: SentLogs
+        self,
+        context: Context,
+        chain: Chain,
+        criteria: Criteria,
+        state: WatchState,
+        sent_logs: SentLogs,
+        request: OpenRequest,
     ) -> None:
         self._context = context
         self._chain = chain
@@ -221,7 +228,9 @@ class LogWatch:
         self._sent_logs = sent_logs
         self._selection = criteria.create_selection()
         renderer = Renderer(("logs", criteria.digest), _render_logs)
-        self._follower = Follower(context, chain, self._selection, state.cursor, renderer)
+        self._follower = Follower(
+            context, chain, self._selection, state.cursor, renderer, request.get_spare_bytes
+        )
         to_block = parse_block_number(criteria.fields.to_block)
         self._to_block = MAX_BLOCK if to_block is None else to_block
         self._pinned: PinnedRange | None = None

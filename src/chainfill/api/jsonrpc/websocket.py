@@ -173,7 +173,7 @@ class _Connection:
             stack.enter_context(context.subscription_memory.count_subscription(client.name))
             accepted.set_result(None)
             await sent.wait()
-            watch = LogWatch(context, self._chain, criteria, state, sent_logs)
+            watch = LogWatch(context, self._chain, criteria, state, sent_logs, request)
             await self._send_notifications(subscription_id, watch, sent_logs, request)
 
     async def _run_on_account(self, coroutine: Coroutine[object, object, None], can_reject: bool) -> None:

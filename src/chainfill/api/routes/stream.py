@@ -70,7 +70,9 @@ class _Subscription:
         self._selection = selection
         self._filter_key = hashlib.sha256(query.filter_key.encode()).digest()
         renderer = Renderer(("events", self._filter_key), self._render_events, has_transaction_fields=True)
-        self._follower = Follower(request.app[CONTEXT], chain, selection, cursor, renderer)
+        self._follower = Follower(
+            request.app[CONTEXT], chain, selection, cursor, renderer, request[OPEN_REQUEST].get_spare_bytes
+        )
         self._finalized_only = finalized_only
         self._finalized_block = -1
         self._heartbeat_count = chain.feed.heartbeat_count - 1
