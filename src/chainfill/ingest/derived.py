@@ -65,6 +65,8 @@ class FetchRequest(NamedTuple):
     spec: TimelineSpec
     commit_prefix: PrefixCommitter | None = None
     """Takes a last block and the rows through it, which the result then omits. It may raise."""
+    is_at_head: bool = False
+    """A portal may not have these blocks yet."""
 
 
 class RowFetcher(Protocol):

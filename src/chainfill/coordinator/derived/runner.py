@@ -50,8 +50,8 @@ logger = logging.getLogger(__name__)
 
 Ranges = Sequence[tuple[int, int]]
 
-RESUMED_BLOCK_COUNT = 16
-"""Above a new block that fails, the timeline goes on this far below the watermark."""
+RECENT_BLOCK_COUNT = 16
+"""Below the watermark. Every endpoint has their state, so a timeline goes on there after a failure."""
 HISTORY_STEP_COUNT = 3
 """They overlap, so that the slowest call of one does not leave the rate unused."""
 MAX_STEP_RANGE_COUNT = 256
@@ -387,9 +387,13 @@ class TimelineRunner:
         origins = self._list_origins(step) if may_reuse else None
         if self.spec.identity.is_ordered:  # The page that the step replaces may be damaged.
             timeline = timeline.slice_blocks(0, step.ranges[0][0] - 1)
+        recent_block = min(
+            self._state.backfill_end_block or 0, (step.snapshot.watermark or 0) - RECENT_BLOCK_COUNT
+        )
+        is_at_head = priority == 0 and step.ranges[0][0] > recent_block
         try:
             rows = await self._fetcher.fetch_rows(
-                FetchRequest(step.logs, priority, timeline, origins, self.spec, commit_prefix)
+                FetchRequest(step.logs, priority, timeline, origins, self.spec, commit_prefix, is_at_head)
             )
         except RpcError:
             self._sizer.record_failure(len(step.logs))
@@ -490,9 +494,7 @@ class TimelineRunner:
                     )
                 self._failures[first_block] = str(error)
                 if first_block >= max(self._head_start, history_end + 1):
-                    self._head_start = (
-                        max(first_block, (self._get_watermark() or 0) - RESUMED_BLOCK_COUNT) + 1
-                    )
+                    self._head_start = max(first_block, (self._get_watermark() or 0) - RECENT_BLOCK_COUNT) + 1
                 gaps = self._get_timeline().list_gaps(0, MAX_BLOCK)
                 kept_blocks = select_decisive_failures(gaps, self._list_failures())
                 self._failures = {block: self._failures[block] for block in kept_blocks}

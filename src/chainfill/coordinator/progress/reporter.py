@@ -41,6 +41,7 @@ SAMPLE_SHARE = 0.01
 SAMPLE_LOG_COUNT = 100
 LAST_COMMIT_SECONDS = 0.5
 MAX_RATE_WINDOW_SECONDS = 120.0
+MIN_ESTIMATED_SECONDS = 2.0
 MIN_LAG_BLOCKS = 64
 """A follower that is closer to the head gets no estimate, whose start visits every record."""
 
@@ -125,9 +126,12 @@ class ProgressReporter:
         definition, report = state.definitions[-1], state.head_report
         watermark, end_block = state.get_watermark(definition) or 0, definition.end_block or MAX_BLOCK
         head_block = min(report.head_block if report else MAX_BLOCK, end_block)
-        if watermark >= head_block - 1 or (
-            self._estimator and self._estimator.definition.version != definition.version
-        ):
+        # The watermark of a fast chain may always trail by some blocks.
+        is_near = head_block - watermark <= MIN_LAG_BLOCKS and watermark >= state.backfill_end_block
+        is_done = watermark >= head_block - 1 or (
+            is_near and (self._estimate.seconds_left or 0) < MIN_ESTIMATED_SECONDS
+        )
+        if is_done or (self._estimator and self._estimator.definition.version != definition.version):
             self._estimator = None
         elif self._estimator is None and (
             watermark < min(state.backfill_end_block, end_block) or head_block - watermark > MIN_LAG_BLOCKS

@@ -61,7 +61,7 @@ class TransactionFetcher:
             for origin in request.origins:
                 await self._copy_stored_values(origin, logs, checksums, is_unique, transactions)
             self._read_recent_receipts(transactions)
-            if self._portal is not None and request.priority > 0:
+            if self._portal is not None and not request.is_at_head:
                 await self._portal.add_values(logs, transactions, request.priority)
         try:
             # One transaction tells whether a stall lasts, at the cost of a few calls for each retry.
