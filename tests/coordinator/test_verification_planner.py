@@ -50,7 +50,7 @@ FAST, SLOW, DEAD = 10_000, 10, 0
 
 
 class World:
-    def __init__(self, speeds, options='required_assurance = "fetched"', check_rate=0, is_saved=True):
+    def __init__(self, speeds, options="", check_rate=0, is_saved=True):
         urls = [
             f'{{ url = "http://host{index}", block_check_calls_per_second = {check_rate} }}'
             for index in range(len(speeds))
@@ -148,7 +148,7 @@ class World:
 
 
 def test_recheck_starts_after_its_delay_yields_survives_failovers_and_ends():
-    world = World([FAST])
+    world = World([FAST], 'required_assurance = "fetched"')
     world.run_for(START_DELAY_SECONDS - 1)
     assert not world.tasks
     world.run_for(5)
@@ -167,7 +167,7 @@ def test_recheck_starts_after_its_delay_yields_survives_failovers_and_ends():
 
 
 def test_planner_is_idle_only_without_work_and_wrong_blocks():
-    world = World([FAST])
+    world = World([FAST], 'required_assurance = "fetched"')
     for seconds, is_idle in (5, False), (START_DELAY_SECONDS, False), (30, True):
         world.run_for(seconds)
         assert world.planner.is_idle == is_idle
@@ -460,8 +460,8 @@ def test_repair_asks_an_unhealthy_endpoint_too():
     fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
     assert commit(world.state, MarkWrongBlocks(fingerprints, (500,), True)) is None
     world.run_for(1)
-    [task] = world.tasks
-    assert (task.method, task.endpoint_index, [*task.limits]) == (VerificationMethod.REPAIR, 0, [0, 1])
+    [task] = (task for task in world.tasks if task.method is VerificationMethod.REPAIR)
+    assert (task.endpoint_index, [*task.limits]) == (0, [0, 1])
 
 
 def test_block_whose_receipts_contradict_the_root_is_not_rechecked_until_it_is_proven():

@@ -6,7 +6,6 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from chainfill.coordinator.maintenance.verification.driver import VerificationDriver
-from chainfill.coordinator.maintenance.verification.planner import START_DELAY_SECONDS
 from chainfill.metastore.manifest import ClearAssurance, RecordKind
 from chainfill.protocol import VerificationReport
 from tests.coordinator.test_verification_planner import SLOW, World
@@ -16,7 +15,7 @@ from tests.metastore.test_assurance import commit
 @pytest.mark.parametrize("is_second_changed", [False, True])
 async def test_reports_share_an_entry_and_only_an_outdated_one_is_refused(is_second_changed):
     world = World([SLOW, SLOW])
-    world.run_for(START_DELAY_SECONDS + 1)
+    world.run_for(1)
     state, entries = world.state, []
 
     async def commit_operations(decide):

@@ -15,6 +15,8 @@ from tests.harness.recording_proxy import RecordingProxy
 FAMILIES = {"V2Factory": "V2Pair", "V3Factory": "V3Pool", "LendingProvider": "LendingPool"}
 FIRST_OPTIONS = {"address_count": 1, "rule_count": 2, "omitted_event": "Sync", "start_block": 3_000}
 LAST_OPTIONS = {"address_count": 3, "omitted_event": None, "rule_count": 3, "start_block": 0}
+MAX_SAMPLED_COUNT = 2_000
+"""Of distinct saved events. Admission reads up to about 800, and a record of a dense range has over 4,000."""
 
 
 def format_config(simulator, address_count, rule_count, omitted_event, start_block):
@@ -58,6 +60,12 @@ def start_proxy(testbed, simulator):
     return proxy
 
 
+def list_saved_positions(indexer):
+    """The follower reads unfinalized blocks whole, and discovery reads the creation events again."""
+    events = indexer.api.list_events(source="Pool", to_block="finalized", timeout=30)
+    return {(event["block_number"], event["log_index"]) for event in events}
+
+
 def assert_has_whole_chain(indexer, chain):
     status, truth = indexer.wait_for_paused_head(chain), chain.get("truth")
     ranges = split_blocks(0, status["watermark"], 6)
@@ -98,7 +106,9 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
 
     for change in changes:
         options = options | change
+        saved_positions = list_saved_positions(indexer)
         previous_count, event_count = event_count, apply_options(options)
+        assert len(saved_positions & proxy.served_positions) <= MAX_SAMPLED_COUNT
         added_count = event_count - previous_count
         # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
         served_count = chain.get("served")["events_served"]
@@ -120,6 +130,7 @@ def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 2}))
     indexer = testbed.start_indexer(path)
     previous_count = indexer.wait_for_paused_head(chain)["event_count"]
+    saved_positions = list_saved_positions(indexer)
     chain.post("counters/reset")
     proxy.reset_count()
 
@@ -130,6 +141,7 @@ def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     assert 0 < added_count <= served_count
     assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
     assert proxy.cap_check_log_count < previous_count
+    assert len(saved_positions & proxy.served_positions) <= MAX_SAMPLED_COUNT
     assert_has_whole_chain(indexer, chain)
 
 
@@ -141,6 +153,7 @@ def test_added_source_with_the_events_of_a_saved_one_is_not_fetched_by_a_scan(te
     path.write_text(config)
     indexer = testbed.start_indexer(path)
     previous_count = indexer.wait_for_paused_head(chain)["event_count"]
+    saved_positions = list_saved_positions(indexer)
     chain.post("counters/reset")
     proxy.reset_count()
     added = format_config(simulator, **LAST_OPTIONS).partition("[sources.Pool]")[2]
@@ -153,6 +166,7 @@ def test_added_source_with_the_events_of_a_saved_one_is_not_fetched_by_a_scan(te
     assert 0 < added_count <= served_count
     assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
     assert proxy.cap_check_log_count < previous_count
+    assert len(saved_positions & proxy.served_positions) <= MAX_SAMPLED_COUNT
     assert_has_whole_chain(indexer, chain)
 
 
@@ -184,6 +198,7 @@ def test_added_children_that_need_several_address_lists_repeat_no_saved_events(t
     path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 2}))
     indexer = testbed.start_indexer(path)
     previous_count = indexer.wait_for_paused_head(chain)["event_count"]
+    saved_positions = list_saved_positions(indexer)
     chain.post("counters/reset")
     proxy.reset_count()
 
@@ -193,8 +208,11 @@ def test_added_children_that_need_several_address_lists_repeat_no_saved_events(t
     added_count = chain.get("truth")["event_count"] - previous_count
     assert proxy.cap_check_log_count < previous_count
     excess_count = chain.get("served")["events_served"] - proxy.cap_check_log_count - added_count
-    if excess_count >= previous_count // 3:
-        raise RepeatedEventsError(f"{excess_count} excess events were fetched beside {previous_count} saved")
+    repeated_count = len(saved_positions & proxy.served_positions)
+    if excess_count >= previous_count // 3 or repeated_count > MAX_SAMPLED_COUNT:
+        raise RepeatedEventsError(
+            f"{excess_count} excess events were fetched, {repeated_count} of them saved"
+        )
 
 
 def test_removing_an_event_fetches_no_finalized_block(testbed):

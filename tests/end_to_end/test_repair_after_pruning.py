@@ -30,7 +30,7 @@ def test_repair_needs_only_the_blocks_of_its_range(testbed):
 
 def test_repair_of_pruned_blocks_is_abandoned(testbed):
     chain = start_chain(testbed, TOKEN)
-    config = disable_block_check(chain.format_config("main")) + format_source("Token", TOKEN, "main")
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
     indexer = testbed.start_indexer(testbed.write_config(config))
     saved_count = indexer.wait_for_watermark(HEAD_BLOCK)["event_count"]
     prune_history(chain, 1_000)

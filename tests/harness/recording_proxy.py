@@ -12,6 +12,8 @@ class RecordingProxy:
     def __init__(self, upstream_url):
         self.cap_check_log_count = 0
         """The logs of the narrower queries that have repeated a response, at most its count for each."""
+        self.served_positions = set()
+        """The block numbers and log indexes of the logs that range queries have returned."""
         self._upstream_url = upstream_url
         self._lock = threading.Lock()
         self._unrepeated_counts = defaultdict(dict)
@@ -25,12 +27,16 @@ class RecordingProxy:
 
     def reset_count(self):
         self.cap_check_log_count, self._unrepeated_counts = 0, defaultdict(dict)
+        self.served_positions = set()
 
     def answer(self, request):
         response = request_json(self._upstream_url, body=request)
         if request["method"] == "eth_getLogs" and "result" in response and "toBlock" in request["params"][0]:
             with self._lock:
                 self._record_response(request["params"][0], len(response["result"]))
+                self.served_positions.update(
+                    (int(log["blockNumber"], 16), int(log["logIndex"], 16)) for log in response["result"]
+                )
         return response
 
     def _record_response(self, query, log_count):
