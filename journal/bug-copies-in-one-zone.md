@@ -17,3 +17,5 @@ leader spreads copies again only while no backfill runs.
 `benchmarks/zone_loss.py` cuts off the zone that leads both the chain and etcd. Its first run, under a rate limit of 30 calls a second, had 10.5 s without a commit, against a target of 10 s.
 The new leader had been elected after about 2 s. While a rate limit is used up, records are verified only every 1,000 calls or 20 s, which probably explains the gap; it was not traced. That workload
 stays as `--limit rate`. With `--limit latency`, where commits come several times a second, the gap was 2.3 s.
+
+A later control settled it. With the same seed, the longest gap was 10.4 s with the cut and 20.7 s without any fault, and the first commit came 5.0 s after the cut. So the gap is that schedule, and the zone's loss adds nothing to it.

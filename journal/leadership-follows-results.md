@@ -69,3 +69,7 @@ These had three nodes in network namespaces on three shared cores, 2,000 events 
 
 So the target holds where the link is full at once. The miss remains where it fills slowly, as in runs 2 and 3 above, which these runs did not reproduce: no commit is slow meanwhile, so nothing shows the fault.
 From 21 to 26 s on, the slow node's own server refused again in all three runs. What filled its link then was not traced.
+
+Three later runs, with [paced followers](bug-followers-overload-etcd.md) and [the exact test](bug-random-delays-move-chains.md), had no second gap in 40 s. The chain moved after about 8 s, and all servers' last refusal ended by 8.1 s.
+TCP counters in one of them showed what uses the link after the move: the node's own processes read log entries from *both* remote etcd members, at up to 1 MB/s, since hedges take the delay of the full link for that of their own member.
+Its own member gets the same entries over that link, at 0.1 to 0.8 MB/s. From the 32nd second on, the node also uploaded segments at 1.2 MB/s. Either may have caused the earlier gap. The hedges are unchanged.

@@ -44,6 +44,7 @@ Compressing entries too was rejected by arithmetic: 200 replicas at 750 records 
 - That the children were most of a standby's memory. Sharing them changed 690 MiB to 688.
 - That snapshots, which copy a list of all records, would dominate an API process. A new block and a status take it 14 ms together.
 - That workers which fell silent after a failover showed a fault of the leader. One process simulated 125 of them, and its handshakes probably starved the others. It still happens on 4 cores, and separate machines have not ruled a fault out.
+  A later run on 5 busy cores lost 69 of 1,000 workers, 10 to 13 s after the failover, and none afterwards. 58 were in one of the eight simulating processes, and five processes lost none. A fault of the leader would hit them alike.
 - A head that stalled at block 699,999,937 was a stale kernel of the simulator, whose cache checks only a kernel's own file.
 
 ## What stands in the way

@@ -89,4 +89,7 @@ none made the small chains' block checks yield either. With more than two worker
 
 **The watermark still misses the tester's limit, and the other chains are not the cause.** With *one* small chain, 200 workers at 850cc974 were at block 7 after 21 s and at 83,053 after 52 s, with 2.8 million blocks saved.
 Each worker takes three tasks, and the first ones are spread over the whole chain. On saturated cores each of them gets a few calls a second, and the first record of a sparse chain needs over a hundred in series.
-Fewer tasks would need a signal that tells a saturated machine from a slow provider, and it would only change the order of the work. That was not tried.
+Fewer tasks would need a signal that tells a saturated machine from a slow provider, and it would only change the order of the work.
+
+A later try with 80 workers and 40 small chains on four cores gave each worker one task at first instead of three. After 54 s the watermark was 26,046, against 21 and 17,204 in two unchanged runs, and 712,603 after 50 s with 8 workers.
+The 8 and the 80 both made 1,000 to 2,200 calls a second, so the work does advance. Passing needs most of the workers to idle, which would also change the runs that measure hundreds of them. It stays open.
