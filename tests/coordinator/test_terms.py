@@ -19,6 +19,7 @@ from chainfill.model.config import parse_config
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, PermitRequest
 from tests.coordinator.model import CONFIG
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 STEP_SECONDS = 0.05
 
@@ -183,6 +184,16 @@ def test_store_that_suddenly_becomes_slow_restarts_no_chain(cluster, latency):
     assert not cluster.elections[name].has_lapsed_since(lapse_count)
     assert states.count([]) * STEP_SECONDS < 3
     assert states[round(6 / STEP_SECONDS) :] == [[name]] * round(54 / STEP_SECONDS)
+
+
+@mark_known_issue("The first longer lease arrives over 3 s after the end of the last one")
+def test_store_whose_round_trips_suddenly_take_4_seconds_restarts_no_chain(cluster):
+    [name] = cluster.list_granting_names()
+    lapse_count = cluster.views[name][-1].lapse_count
+    for store in cluster.stores.values():
+        store.latency = 3.9
+    cluster.loop.run_for(20)
+    check_expected(not cluster.elections[name].has_lapsed_since(lapse_count), "the chain was restarted")
 
 
 def test_leader_has_a_lease_throughout_with_round_trips_of_almost_4_seconds(cluster):
