@@ -2,11 +2,13 @@
 
 import asyncio
 import shutil
+import struct
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from chainfill.api.context import Chain
+from chainfill.api.file_checksums import append_checksum
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     ActivateDefinition,
@@ -218,6 +220,16 @@ async def test_sequence_of_a_lost_log_refuses_no_read(deployment, server, leader
         file.write(source.read_bytes())
 
     await wait_until_async(lambda: has_logs(server), timeout=60)
+
+
+@pytest.mark.parametrize("slot_count", [1, 2, 7])
+async def test_file_of_an_earlier_release_refuses_no_read(deployment, server, slot_count):
+    [path] = deployment.directory.glob("cache/api/*/*.reported")
+    path.write_bytes(append_checksum(struct.pack("<Qqq16s", 1, 5000, 5000, b"version")) * slot_count)
+
+    upgraded_server = await deployment.start_server()
+
+    await wait_until_async(lambda: has_logs(upgraded_server), timeout=60)
 
 
 async def has_logs(server):

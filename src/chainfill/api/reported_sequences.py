@@ -40,7 +40,8 @@ class _Report(NamedTuple):
 
 
 def _decode_slot(slot: bytes) -> _Report:
-    if (content := strip_checksum(slot)) is None:
+    # The slots of earlier releases are shorter.
+    if (content := strip_checksum(slot)) is None or len(content) != _CONTENT.size:
         return _Report(MAX_BLOCK, MAX_BLOCK, -1, None, read_boot_clock())
     _, sequence, watermark, finalized_block, config_version = _CONTENT.unpack(content)
     return _Report(sequence, watermark, finalized_block, config_version.rstrip(b"\0"), read_boot_clock())
