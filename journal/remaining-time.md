@@ -67,3 +67,15 @@ An independent tester (a model) found the estimate 3 to 6 times too short at 10 
 **Wrong guess.** That memory first kept the earliest estimate, which knew only the sparse start of the chain: 31% after 15 s of 570. While a fifth of the chain has no sample, the density is now taken to grow linearly.
 Adding the follower's time to the recheck's was up to three times too long at the end, where they run together.
 
+Real processes on a loaded machine, by `python -m benchmarks.progress_accuracy`, with the `demo` profile at a scale of 0.3. The share is of the readings after the first fifth:
+
+| Calls a second | Result cap | Seeds | Seconds | ETAs within a factor of 2 | Median over the truth |
+|---|---|---|---|---|---|
+| 10 | 1,000 | 21, 22 | 585, 545 | 85%, 84% | 0.68, 0.73 |
+| 25 | 1,000 | 21, 22 | 182, 189 | 100%, 97% | 0.94, 0.84 |
+| 10 | 10,000 | 23, 24 | 101, 108 | 66%, 99% | 0.81, 1.01 |
+| 5 | 10,000 | 23, 24 | 392, 399 | 10%, 44% | 0.36, 0.48 |
+| No limit, at a scale of 5 | 10,000 | 25 | 85 | 95% | 1.36 |
+
+At 5 calls a second the follower needs nearly the whole rate for new blocks and their reorgs, so the length of its catch-up is mostly chance. It is often `stalled` then, and those readings have no ETA and count as misses.
+The percentage fell only in the run without a limit, by one point. The likely cause was the status's share of blocks before the leader's first estimate, which now is 0.

@@ -117,7 +117,7 @@ class BackfillEstimator:
     def estimate_progress(self, now: float, leases: Collection[Lease], limits: CallLimits) -> Estimate:
         unsaved = {kind: self._find_missing_blocks(self._state.coverage, kind) for kind in RecordKind}
         if not limits.max_range and self.profiles[RecordKind.EVENTS].is_empty:
-            return Estimate()
+            return Estimate(0.0)
         unverified = _to_array(self._find_unverified_blocks())
         is_done = not (any(unsaved[RecordKind.EVENTS]) or len(unverified))
         fraction = self._estimate_fraction(_Backlog([_to_arrays(unsaved)], unverified), limits)
