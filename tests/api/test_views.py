@@ -1,11 +1,13 @@
 """Views through the API, with the real bulk service."""
 
+import errno
 import json
 
 import pytest
 
 from chainfill.metastore import manifest as records
 from chainfill.metastore.stored_config import apply_config
+from chainfill.query.views.layers import LayerWriter
 from chainfill.query.views.placement import place_views
 from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import POOL_A, POOL_B, POOL_C, WALLETS, build_config
@@ -175,3 +177,16 @@ async def test_copy_of_a_view_has_the_active_config_while_its_source_changes(dep
     await server.wait_for_status(pending_config_version=leader.definition.version)
 
     assert [row for _, _, row in (await fetch_changes(server, 100, timeout=0))["groups"]] == rows
+
+
+@pytest.mark.slow
+async def test_full_disk_is_named_as_the_cause(deployment, leader, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(LayerWriter, "append_rows", fail_write)
+    server = await start_view_server(deployment, leader, TRADES)
+
+    error = await server.get_error("views/trades", 503, to_block=100, timeout=TIMEOUT)
+
+    assert "cannot be stored: No space left on device" in error["message"]

@@ -44,7 +44,6 @@ from chainfill.query.views.engine_client import EngineClient
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStoreError
-from chainfill.storage.cache.disk import VIEW_DIRECTORY
 from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.child_index import ChildIndex
 
@@ -54,6 +53,7 @@ HEAD_INDEX_DELAY_SECONDS = 0.1
 HEAD_INDEX_IDLE_SECONDS = 300.0
 """After this time without a lookup, a chain's new blocks are indexed only by the next one."""
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
+VIEW_DIRECTORY = "views"
 
 
 class Chain:
@@ -79,7 +79,7 @@ class Chain:
         self.feed = LiveFeed(self.reader, scanner)
         self.broadcaster = Broadcaster(self.reader, self.feed)
         self.notifier = Notifier(self.reader, self.feed)
-        self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY, blobs.cache)
+        self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY)
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")
         self._blobs = blobs
         self._scanner = scanner

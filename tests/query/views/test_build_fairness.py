@@ -8,7 +8,7 @@ from chainfill.query.errors import UnavailableError
 from chainfill.query.views import maintained_view
 from chainfill.query.views.directory import hold_lock_in_turn
 from chainfill.runtime.fairness import backlog
-from chainfill.runtime.fairness.accounts import Account, charge_cpu, current_account, get_ticket
+from chainfill.runtime.fairness.accounts import Account, current_account
 from chainfill.runtime.fairness.errors import OverloadedError
 from tests.query.sql.local_engine import use_local_fragments
 from tests.query.views.test_maintenance import ADDRESSES, start_chain
@@ -79,24 +79,3 @@ async def test_process_that_releases_the_lock_of_large_builds_does_not_overtake_
     await asyncio.gather(run_builds("busy", 3), run_builds("other", 1))
 
     assert order == ["busy", "other", "busy", "busy"]
-
-
-async def test_shared_layer_is_not_built_in_the_name_of_the_client_that_pays(tmp_path, monkeypatch):
-    """The name chooses the confined processes, and a client's own may have been taken over."""
-    use_local_fragments(monkeypatch)
-    chain, node = await start_chain(tmp_path, 0, "counts", "SELECT count(*) FROM Pool_Swap")
-    view, write_layer, tickets = await node.get_view(), node.engine.write_layer, []
-
-    async def record_ticket(*arguments):
-        tickets.append(get_ticket())
-        charge_cpu(100)
-        await write_layer(*arguments)
-
-    await view.load_stack(chain.snapshot, chain.snapshot.watermark)
-    node.engine.write_layer = record_ticket
-    current_account.set(account := Account("client", 10.0))
-
-    await view.load_stack(chain.snapshot, 5)
-
-    assert [(ticket.client, ticket.load) for ticket in tickets] == [("", 10.0)]
-    assert account.cpu_seconds >= 100

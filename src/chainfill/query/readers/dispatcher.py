@@ -1,7 +1,4 @@
-"""Passes each accepted connection to an idle worker process, and forks workers when none is idle.
-
-A worker gets only the connections of one owner, which is the end of the peer's abstract socket address.
-"""
+"""Passes each accepted connection to an idle worker process, and forks workers when none is idle."""
 
 import os
 import select
@@ -14,7 +11,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
-from weakref import WeakKeyDictionary
 
 from chainfill.runtime.parent_exit import exit_with_parent
 
@@ -64,8 +60,6 @@ class _Pool:
     busy_channels: set[socket.socket] = field(default_factory=set)
     idle_times: dict[socket.socket, float] = field(default_factory=dict)
     """By channel, oldest first."""
-    owners: WeakKeyDictionary[socket.socket, bytes] = field(default_factory=WeakKeyDictionary)
-    """By channel."""
 
 
 class Dispatcher:
@@ -96,25 +90,18 @@ class Dispatcher:
         return {descriptor for descriptor, _ in poller.poll(1000 * IDLE_SECONDS / 10)}
 
     def _dispatch_connection(self, pool: _Pool) -> None:
-        connection, address = pool.listener.accept()
-        owner = address.rpartition(b"/")[2] if isinstance(address, bytes) else b""
-        with connection:
-            channel = _take_idle_worker(pool, owner) or self._fork_worker(pool, connection)
-            pool.busy_channels.add(channel)
-            pool.owners[channel] = owner
-            with suppress(ConnectionError):
-                socket.send_fds(channel, [b"\0"], [connection.fileno()])
+        # The most recently used worker comes first, so that the others can expire.
+        channel = pool.idle_times.popitem()[0] if pool.idle_times else self._fork_worker(pool)
+        pool.busy_channels.add(channel)
+        with pool.listener.accept()[0] as connection, suppress(ConnectionError):
+            socket.send_fds(channel, [b"\0"], [connection.fileno()])
 
-    def _fork_worker(self, pool: _Pool, connection: socket.socket) -> socket.socket:
-        if len(pool.busy_channels) + len(pool.idle_times) >= pool.max_workers:
-            del pool.idle_times[oldest := next(iter(pool.idle_times))]
-            oldest.close()
+    def _fork_worker(self, pool: _Pool) -> socket.socket:
         dispatcher_end, worker_end = socket.socketpair()
         parent_pid = os.getpid()
         if os.fork() == 0:
             exit_with_parent(parent_pid)
             dispatcher_end.close()
-            connection.close()
             self._run_worker(pool.serve, worker_end)
         worker_end.close()
         return dispatcher_end
@@ -129,15 +116,6 @@ class Dispatcher:
             traceback.print_exc()
         finally:
             os._exit(1)
-
-
-def _take_idle_worker(pool: _Pool, owner: bytes) -> socket.socket | None:
-    """The most recently used one comes first, so that the others can expire."""
-    for channel in reversed(pool.idle_times):
-        if pool.owners[channel] == owner:
-            del pool.idle_times[channel]
-            return channel
-    return None
 
 
 def _update_workers(pool: _Pool, ready: set[int]) -> None:

@@ -1,15 +1,12 @@
 """The Unix sockets of a node's bulk service. One connection carries one query or one partition."""
 
-import hashlib
 import os
-import secrets
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from enum import StrEnum
 from pathlib import Path
 
-from chainfill.runtime.fairness.accounts import get_ticket
 from chainfill.settings import ProcessSettings
 
 
@@ -23,10 +20,6 @@ class Role(StrEnum):
     FRAGMENT = "fragment"
     HOLDER_FRAGMENT = "holder-fragment"
     """Of the task process of a storage node."""
-
-
-CLIENT_SQL_ROLES = frozenset({Role.ENGINE, Role.EXPORT, Role.FRAGMENT, Role.HOLDER_FRAGMENT})
-"""An exploit of DuckDB can take over such a process, so each serves only one client."""
 
 
 def get_spill_directory(settings: ProcessSettings) -> Path:
@@ -61,10 +54,6 @@ def create_listener(directory: int, role: Role) -> socket.socket:
 def open_connection(settings: ProcessSettings, role: Role) -> socket.socket:
     with open_socket_directory(settings) as directory, ExitStack() as stack:
         connection = stack.enter_context(socket.socket(socket.AF_UNIX))
-        if role in CLIENT_SQL_ROLES:
-            # The dispatcher gets the owner from `accept`, so it never waits for a client's message.
-            owner = hashlib.sha256(get_ticket().client.encode()).hexdigest()
-            connection.bind(f"\0{secrets.token_hex(16)}/{owner}")
         connection.connect(_get_address(directory, role))
         stack.pop_all()
         return connection

@@ -16,12 +16,10 @@ from chainfill.query.errors import IncompleteRangeError, QueryError, ReorgError
 from chainfill.query.snapshots import ChainReader
 from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.directory import RETENTION_SECONDS
-from chainfill.query.views.disk_budget import DiskBudget
 from chainfill.query.views.engine_client import EngineClient, EngineTimeoutError
 from chainfill.query.views.maintained_view import Head, MaintainedView
 from chainfill.query.views.messages import ViewPlan
 from chainfill.runtime.fault_isolation import FaultBoundary
-from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.lru import LruCache
 
 logger = logging.getLogger(__name__)
@@ -36,14 +34,13 @@ RETRY_FACTOR = 4
 
 
 class ChainViews:
-    def __init__(self, reader: ChainReader, engine: EngineClient, root: Path, cache: DiskCache) -> None:
+    def __init__(self, reader: ChainReader, engine: EngineClient, root: Path) -> None:
         """`root` has a directory for each chain."""
         self.errors: dict[str, str] = {}
         """By view name, why its last update has failed."""
         self._reader = reader
         self._engine = engine
         self._root = root
-        self._disk_budget = DiskBudget(root, cache)
         self._path = root / reader.replica.chain_key
         self._views = LruCache[dict[str, View]]()
         """By the version of a definition, and by name."""
@@ -85,7 +82,6 @@ class ChainViews:
                         self._engine,
                         self._path / name,
                         self._root,
-                        self._disk_budget,
                     )
         return self._maintained[name]
 
@@ -172,8 +168,6 @@ class ChainViews:
     async def _delete_unused_files(self) -> None:
         while True:
             await asyncio.sleep(CLEANUP_INTERVAL_SECONDS)
-            if self._maintained:
-                await asyncio.to_thread(self._disk_budget.evict_objects)
             definitions: dict[str, list[ChainDefinition]] = {}
             for definition in self._reader.replica.state.query_definitions:
                 for view in self.get_views(definition).values():

@@ -177,7 +177,11 @@ class EngineClient:
                     case messages.Failure():
                         raise InvalidRequestError(message.message)
                 assert answer_call is not None
-                frame = await answer_call(message)
+                try:
+                    frame = await answer_call(message)
+                except OSError:
+                    await stack.aclose()  # Within the connection's context, it would pass for the engine's.
+                    raise
 
     async def _wait_for_engine(self, step: Awaitable[Result], seconds: float) -> Result:
         try:

@@ -58,9 +58,7 @@ class LayerOutput:
                 if call.index > len(self._runs):
                     self._finish_run()
                 footer = replace(self._writer.footer, plan_digest="", row_count=0, pages=[])
-                self._run_writer = self._run_writer or LayerWriter(
-                    self._writer.path.parent, footer, self._writer.reserve_bytes
-                )
+                self._run_writer = self._run_writer or LayerWriter(self._writer.path.parent, footer)
                 self._run_writer.append_rows(_read_batch(call.content, self._run_schema))
                 return []
             case ReadRuns():

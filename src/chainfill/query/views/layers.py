@@ -11,7 +11,7 @@ import secrets
 import struct
 import weakref
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from itertools import count
@@ -174,8 +174,7 @@ class Layer:
 class LayerWriter:
     """Its methods raise `OSError`."""
 
-    def __init__(self, directory: Path, footer: Footer, reserve_bytes: Callable[[int], None]) -> None:
-        self.reserve_bytes = reserve_bytes
+    def __init__(self, directory: Path, footer: Footer) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         name = f"{footer.first_block}-{footer.cursor.covered_block}-{secrets.token_hex(6)}"
         self.path = directory / f"{name}{SUFFIX}"
@@ -210,7 +209,6 @@ class LayerWriter:
     def _write_page(self) -> None:
         batch, self._pending = pa.concat_batches(self._pending), []
         content = batch.serialize()
-        self.reserve_bytes(len(content))
         checksum = xxhash.xxh3_64_intdigest(content)
         self.footer.pages.append(
             PageEntry(batch[KEY_COLUMN][0].as_py(), self._file.tell(), len(content), checksum)
@@ -219,11 +217,9 @@ class LayerWriter:
 
 
 @contextmanager
-def write_layer(
-    directory: Path, footer: Footer, reserve_bytes: Callable[[int], None] = lambda _: None
-) -> Iterator[LayerWriter]:
+def write_layer(directory: Path, footer: Footer) -> Iterator[LayerWriter]:
     """The file appears when the block ends without an error."""
-    writer = LayerWriter(directory, footer, reserve_bytes)
+    writer = LayerWriter(directory, footer)
     try:
         yield writer
         writer.finish_file()

@@ -9,7 +9,7 @@ import contextvars
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, suppress
+from contextlib import AsyncExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from enum import StrEnum
 from importlib.metadata import version
@@ -32,14 +32,13 @@ from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
 from chainfill.query.views.definitions import View
 from chainfill.query.views.directory import LayerDirectory, hold_lock, hold_lock_in_turn
-from chainfill.query.views.disk_budget import DiskBudget
 from chainfill.query.views.engine_client import EngineClient
 from chainfill.query.views.layer_output import read_schema
-from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, LayerWriter, write_layer
+from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
 from chainfill.query.views.messages import BLOCK_COLUMN, OutputError, ViewPlan
 from chainfill.query.views.stack_reads import scan_rows
 from chainfill.query.views.stacks import choose_stack, get_stack_end, plan_merges
-from chainfill.runtime.fairness.accounts import SharedWorkAccount, current_account, get_ticket
+from chainfill.runtime.fairness.accounts import get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.runtime.printable import escape_unprintable, shorten_text
@@ -109,7 +108,6 @@ class MaintainedView:
         engine: EngineClient,
         path: Path,
         lock_directory: Path,
-        disk_budget: DiskBudget | None = None,
     ) -> None:
         """`lock_directory` is the same for all views of a node."""
         self.view = view
@@ -122,7 +120,6 @@ class MaintainedView:
         schema = read_schema(plan.layer_schema).append(pa.field(BLOCK_COLUMN, pa.int64()))
         self._directory = LayerDirectory(path, schema)
         self._lock_directory = lock_directory
-        self._disk_budget = disk_budget
         versions = LAYER_FORMAT, version("chainfill"), plan.engine_version
         self._plan_digest = xxhash.xxh3_64_hexdigest(
             repr((versions, plan.layer_query, plan.layer_schema)).encode()
@@ -196,9 +193,6 @@ class MaintainedView:
                 return
             stack = choose_stack(self._list_valid_layers(definition), snapshot.watermark)
             for run in reversed(plan_merges(stack, _get_finalized_block(snapshot))):
-                byte_count = sum(page.size for layer in run for page in layer.footer.pages)
-                if self._disk_budget and not self._disk_budget.has_room(byte_count, is_optional=True):
-                    continue
                 footer = self._create_footer(snapshot, run[0].first_block, run[-1].last_block)
                 try:
                     await asyncio.to_thread(self._write_merged_layer, run, footer)
@@ -279,20 +273,13 @@ class MaintainedView:
         try:
             plan = await self._engine.plan_view(self.view, key_values)
             with self._report_disk_errors():
-                with self._open_writer(footer, is_optional=True) as writer:
+                with write_layer(self._directory.path, footer) as writer:
                     await self._engine.write_layer(self.view, plan, snapshot, stack, last_block, writer)
                 layer = Layer(writer.path, self._directory.schema)
                 writer.path.unlink()
         finally:
             self._engine.filtered_builds.release_slot(client)
         return layer
-
-    def _open_writer(self, footer: Footer, is_optional: bool) -> AbstractContextManager[LayerWriter]:
-        def reserve_bytes(byte_count: int) -> None:
-            if self._disk_budget is not None:
-                self._disk_budget.reserve_bytes(byte_count, is_optional)
-
-        return write_layer(self._directory.path, footer, reserve_bytes)
 
     @contextmanager
     def _report_disk_errors(self) -> Iterator[None]:
@@ -302,11 +289,8 @@ class MaintainedView:
             raise UnavailableError(f"View {self.view.name} cannot be stored: {error.strerror}.") from error
 
     def _start_build(self, lane: Lane, snapshot: Snapshot, base_block: int, last_block: int) -> _Build:
-        """No client is charged for the head's. No build uses a process that has run a client's SQL."""
-        key, context = None if lane is Lane.HEAD else last_block, contextvars.Context()
-        if lane is not Lane.HEAD and (account := current_account.get()) is not None:
-            context = contextvars.copy_context()
-            context.run(current_account.set, SharedWorkAccount("", account))
+        """No client is charged for that of the head."""
+        key, context = (None, contextvars.Context()) if lane is Lane.HEAD else (last_block, None)
 
         def remove_build(task: asyncio.Task[None]) -> None:
             if self._builds.get(key) is build:
@@ -371,18 +355,18 @@ class MaintainedView:
                     snapshot
                 ) < last_block:
                     with suppress(OutputError):
-                        return await self._write_layer(lane, snapshot, stack, _get_finalized_block(snapshot))
-                await self._write_layer(lane, snapshot, stack, last_block)
+                        return await self._write_layer(snapshot, stack, _get_finalized_block(snapshot))
+                await self._write_layer(snapshot, stack, last_block)
         except DamagedLayerError:
             self.clear_cache()
 
-    async def _write_layer(self, lane: Lane, snapshot: Snapshot, stack: Stack, last_block: int) -> None:
+    async def _write_layer(self, snapshot: Snapshot, stack: Stack, last_block: int) -> None:
         footer, start_time = (
             self._create_footer(snapshot, get_stack_end(stack) + 1, last_block),
             time.monotonic(),
         )
         try:
-            with self._open_writer(footer, is_optional=lane is not Lane.HEAD) as writer:
+            with write_layer(self._directory.path, footer) as writer:
                 if not stack or any(record.logs for record in _list_records(snapshot, stack, last_block)):
                     await self._engine.write_layer(self.view, self.plan, snapshot, stack, last_block, writer)
         except InvalidRequestError as error:
@@ -399,7 +383,7 @@ class MaintainedView:
             raise described from None
 
     def _write_merged_layer(self, layers: Sequence[Layer], footer: Footer) -> None:
-        with self._open_writer(footer, is_optional=True) as writer:
+        with write_layer(self._directory.path, footer) as writer:
             for batch in scan_rows(layers):
                 writer.append_rows(batch)
 

@@ -60,18 +60,6 @@ class Account:
         self.load += compute_cost(cpu_seconds, byte_count) / LOAD_WINDOW_SECONDS
 
 
-class SharedWorkAccount(Account):
-    """Work whose result serves all clients. It has its own name, and `payer` has the load and the cost."""
-
-    def __init__(self, name: str, payer: Account) -> None:
-        super().__init__(name, payer.load, payer.total_cpu_seconds)
-        self._payer = payer
-
-    def charge(self, cpu_seconds: float, byte_count: int = 0) -> None:
-        self._payer.charge(cpu_seconds, byte_count)
-        self.cpu_seconds, self.load = self.cpu_seconds + cpu_seconds, self._payer.load
-
-
 current_account: ContextVar[Account | None] = ContextVar("current_account", default=None)
 """Set by `CpuScheduler.run`. None in background work, which nobody is charged for."""
 

@@ -24,8 +24,6 @@ TOUCH_INTERVAL = 10.0
 """The resolution in seconds of the least-recently-used order, which is kept in modification times."""
 SWEEPS_PER_CAPACITY = 128
 """Each process can exceed the capacity by this fraction of it before it evicts."""
-VIEW_DIRECTORY = "views"
-"""In the directory of a node's API processes. Its files count against the capacity, as the indexes do."""
 
 
 def measure_directory(directory: Path) -> list[tuple[float, int, str]]:
@@ -51,7 +49,7 @@ class DiskCache:
         self.used_bytes = 0
         """As of the last eviction, plus the objects that this process has written since."""
         self.index_bytes = 0
-        """The part of `used_bytes` in `index_directory` and in the views' directories."""
+        """The part of `used_bytes` in `index_directory`."""
         self.capacity = self._measure_capacity()
         self._bytes_until_sweep = 0
         self._counter_lock = threading.Lock()
@@ -127,8 +125,7 @@ class DiskCache:
     def evict(self) -> None:
         """Delete the least recently used objects until there is room for the next writes."""
         files = sorted(measure_directory(self._object_directory))
-        directories = self.index_directory, *self._directory.glob(f"api/*/{VIEW_DIRECTORY}")
-        self.index_bytes = sum(size for path in directories for _, size, _ in measure_directory(path))
+        self.index_bytes = sum(size for _, size, _ in measure_directory(self.index_directory))
         used_bytes = self.index_bytes + sum(size for _, size, _ in files)
         self.used_bytes = used_bytes
         self.capacity = self._measure_capacity()
