@@ -127,6 +127,6 @@ def test_apply_ends_with_the_stall_of_its_backfill_although_the_head_moves(testb
         return command.poll() is not None
 
     command = start_command(testbed, indexer, "apply", path, "--wait")
-    wait_until(has_ended, "the end of the command", 120)
+    wait_until(has_ended, "the end of the command", 240)
 
-    assert command.returncode == 1 and "No progress for 30 seconds: no endpoint" in command.stdout.read()
+    assert command.returncode == 1 and "No progress for 120 seconds: no endpoint" in command.stdout.read()

@@ -15,6 +15,9 @@ if TYPE_CHECKING:
     from chainfill.metastore.store import MetadataStore
     from chainfill.model.config.model import ChainDefinition
 
+BACKFILL_STALL_TIMEOUT_SECONDS = 120.0
+"""It exceeds the 90 s for which a repair waits before a missing object counts as lost."""
+
 
 def apply_config_file(
     config_path: ConfigArgument,
@@ -74,6 +77,7 @@ async def _report_outcome(
             replica,
             lambda state: state.pending_definition is None or not is_newest(state),
             get_activity=_get_backfill_progress,
+            stall_timeout=BACKFILL_STALL_TIMEOUT_SECONDS,
             requires_config=True,
         )
         if not is_newest(replica.state):
@@ -109,7 +113,12 @@ async def _wait_for_head(
     if not has_caught_up(replica.state):
         print(f"{subject} is catching up with block {first_head_block:,}.", flush=True)
         await wait_for_state(
-            store, replica, has_caught_up, get_activity=_get_backfill_progress, requires_config=True
+            store,
+            replica,
+            has_caught_up,
+            get_activity=_get_backfill_progress,
+            stall_timeout=BACKFILL_STALL_TIMEOUT_SECONDS,
+            requires_config=True,
         )
 
 

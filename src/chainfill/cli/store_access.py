@@ -82,10 +82,12 @@ async def wait_for_state(
     read_failure: Callable[[], Awaitable[str | None]] | None = None,
     requires_config: bool = False,
     config_version: str | None = None,
+    stall_timeout: float | None = None,
 ) -> None:
     """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`.
 
     The leader must also have deleted `request_key`. A stall does not count while `get_activity` changes.
+    `stall_timeout` replaces that time for a stall.
     `read_failure` returns what blocks a request that does not depend on the chain's stall.
     With `requires_config`, the removal of the chain from the config is an error. So is a config
     of the chain with another version than `config_version`, if that is set.
@@ -118,12 +120,15 @@ async def wait_for_state(
         progress = await get_progress(store)
         # Each restart of a failed chain commits an entry, which is no progress.
         failure_reason = progress.failure_reasons.get(replica.chain_key) if progress else None
+        timeout = (
+            stall_timeout if stall_timeout and stall_reason and not failure_reason else LEADER_TIMEOUT_SECONDS
+        )
         if activity != previous_activity and failure_reason is None:
             previous_activity, activity_time = activity, time.monotonic()
-        elif time.monotonic() - activity_time > LEADER_TIMEOUT_SECONDS:
+        elif time.monotonic() - activity_time > timeout:
             cause = failure_reason or stall_reason or "no leader is running"
             raise ChainfillError(
-                f"No progress for {LEADER_TIMEOUT_SECONDS:g} seconds: {cause}. "
+                f"No progress for {timeout:g} seconds: {cause}. "
                 "The request is saved, and is carried out when the deployment can go on."
             )
         await replica.log.wait_for_entries(state.sequence, 0.5)

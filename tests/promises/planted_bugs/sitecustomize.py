@@ -33,7 +33,7 @@ def remove_fencing():
         await write(log, leadership, {}, *arguments)
 
     def keep_terms(coordinator):
-        roles = coordinator._roles.items()
+        roles = coordinator._roles._running.items()
         return decide_roles(coordinator) | {key: role for key, (role, _) in roles if role.assignment}
 
     async def read_unlimited_sequence(log):
@@ -146,10 +146,10 @@ def serve_revoked_keys():
 
     from chainfill.api.auth.keys import list_keys
 
-    async def list_active_keys(store):
+    async def list_active_keys(store, _data_directory):
         return [structs.replace(key, revoked=False) for key in await list_keys(store)]
 
-    replace("chainfill.api.auth.access.list_keys", list_active_keys)
+    replace("chainfill.api.auth.access.synchronize_revocations", list_active_keys)
 
 
 def resolve_previous_watermark():
