@@ -42,6 +42,14 @@ Heartbeats and commits are not paced.
 | Reads without a quorum | Not built. The age of a head report is proved by linearizable reads |
 | Follow only the chains that are asked for | Not built. The 188 processes were all being asked, and a first request would wait for a whole log |
 
-**Cost.** While etcd is slow, a process with several chains reads its logs up to 0.25 s and one round trip later.
+**Cost.** While etcd is slow, a process with several chains reads its logs up to 0.25 s and one round trip later. With a healthy etcd no cost showed. These are three alternating runs each of
+`benchmarks/many_chains.py` with 12 chains on a shared machine, without and with this fix and [the new heartbeats](rate-across-leaders.md):
+
+| | Without | With |
+|---|---|---|
+| Live after | 22.7, 9.7 and 10.4 s | 22.3, 9.1 and 9.6 s |
+| A block's delay, p99 | 0.78, 0.79 and 0.73 s | 0.75, 0.74 and 0.74 s |
+| Cores | 2.06, 1.97 and 2.31 | 2.09, 2.25 and 2.26 |
+| Longest gap of `latest` after a node is killed | 0.3, 0 and 0 s | 0 s in each |
 
 **Tests.** `tests/coordinator/test_log_followers.py`.

@@ -9,6 +9,8 @@ Their results count in the order of their starts, since in that of their ends a 
 
 A rank-sum test was considered. It misses a peer with a few outliers beside a leader that is always slow, which the old rule accepted.
 
+The tester's case then had no handover in five runs of 200 s.
+
 **Cost.** A slow leader needs about 2 s longer for the comparison, by calculation, and [more under a low rate limit](rate-across-leaders.md#costs). A chance remains: it is a test, not a proof.
 
 **Test.** `test_provider_that_delays_responses_at_random_causes_no_handover` in `tests/coordinator/test_handover_policy.py` covers 3.5 hours for each of three shares of delayed responses.

@@ -52,7 +52,7 @@ On real processes, on a shared machine:
 
 | Case | Calls a second |
 |---|---|
-| A leader is cut off in a backfill, at a limit of 40 | At most 40 |
+| A leader is cut off in a backfill, at a limit of 40 | At most 40, in six runs |
 | The same at the head of a fast chain, at 25 | At most 25 |
 | The provider fails while three coordinators probe it, at 4 | At most 4 |
 | A backfill at a limit of 40 with 0, 1.2 and 2.5 s added to each round trip to etcd, in one term | 34, 33 and 28. Before: 30 to 34, 24 and 5 |
