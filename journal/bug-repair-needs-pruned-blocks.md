@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A request has only its own blocks pending. A worker fetches from the first to the last pending block of a record, and copies its other rows (`Task.repaired_blocks`). A worker of an earlier release ignores that field, and fetches all.
+- A request has only its own blocks pending. A worker fetches from the first to the last pending block of a record, and copies its other rows (`Task.repaired_blocks`). A worker of an earlier release ignores that field, and fetches all. So does any worker if the stored object is damaged.
 - An operator's request ends once it has needed pruned blocks for 60 s, in which their endpoints are tested again. One that has changed a creation goes on, since its records would disagree.
 
 **A trap.** A removal was allowed if the answer had an earlier log, which showed that the endpoint has the block. Copied rows would have passed for such a log. They don't count, and the endpoints are asked for the last of them instead.

@@ -72,7 +72,10 @@ def test_honest_second_endpoint_makes_the_store_exact_within_two_minutes(testbed
 
 
 def test_proof_against_a_false_root_yields_to_a_second_endpoint(testbed):
-    """The faulty endpoint's root and bloom fit its incomplete receipts, under the right block hash."""
+    """The faulty endpoint's root and bloom fit its incomplete receipts, under the right block hash.
+
+    Where it omits a block's last log, the other endpoint may as well have added one. That block is refused.
+    """
     settings = SETTINGS | {"chain.block_count": 1_000, "chain.event_count": 3_000, "chain.child_count": 10}
     simulator = testbed.start_simulator("small", settings, arguments=TWO_ENDPOINTS)
     chain, truth = simulator.chain, simulator.chain.get("truth")
@@ -82,7 +85,14 @@ def test_proof_against_a_false_root_yields_to_a_second_endpoint(testbed):
     assert indexer.wait_for_paused_head(chain)["event_count"] < truth["event_count"]
     indexer.stop()
     write_config(testbed, simulator)
-    indexer.start().wait_for_status(
+    status = indexer.start().wait_for_status(
+        lambda status: "remove the faulty one" in (status["stall_reason"] or ""), "the refusal", timeout=120
+    )
+    assert 399 <= status["watermark"] < 430
+    events = indexer.api.list_events(to_block=status["watermark"])
+    assert len(events) == chain.get("truth", to_block=status["watermark"])["event_count"]
+    apply_config(testbed, indexer, format_config(simulator, [1]))
+    indexer.wait_for_status(
         lambda status: status["event_count"] == truth["event_count"], "the missing events", timeout=120
     )
     assert_matches_ground_truth(indexer, chain)

@@ -32,7 +32,7 @@ from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.runtime.errors import ChainfillError
-from chainfill.storage import BlobStore
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints, select_rows
 from chainfill.storage.record_comparison import compare_records
 from chainfill.storage.record_content import align_rows, read_record_children, read_record_rows
@@ -120,6 +120,7 @@ class TaskRunner:
                 elif self.task.inputs is not None:
                     await self._copy_records(group, self.task.inputs)
                 else:
+                    await self._widen_repair()
                     with self._log_scope.activate():
                         await self._start_stages(group)
         finally:
@@ -177,6 +178,20 @@ class TaskRunner:
                 discovery_gain=fetcher.discovery_gain,
             )
         return status
+
+    async def _widen_repair(self) -> None:
+        """The rows of a damaged object cannot be copied, so all of its blocks are fetched."""
+        task = self.task
+        if task.repaired_blocks in (None, (task.first_block, task.last_block)):
+            return
+        try:
+            async for _ in read_record_rows(self._resources.blobs, *task.replaces):
+                await asyncio.sleep(0)
+        except (MissingObjectError, CorruptObjectError):
+            self.task, self._next_block = (
+                msgspec.structs.replace(task, repaired_blocks=None),
+                task.first_block,
+            )
 
     async def _start_stages(self, group: asyncio.TaskGroup) -> None:
         task, definition = self.task, self._definition

@@ -18,7 +18,8 @@ MAX_SETTLED_BYTES = 32 << 20
 MAX_REPAIR_COUNT = 3
 """A block that is wrong again after this many repairs stays marked, since another one would not last."""
 MAX_COUNTED_BLOCKS = 100_000
-MAX_RETRY_SECONDS = 60.0
+MAX_RETRY_SECONDS = 20.0
+"""The watermark waits for the next attempt, so a stall outlasts its cause by up to this long."""
 STALL_FAILURE_COUNT = 3
 REMEDY = "Add an endpoint with the receipts of that block to rpc_urls, or remove the faulty one"
 
