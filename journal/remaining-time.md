@@ -65,7 +65,7 @@ An independent tester (a model) found the estimate 3 to 6 times too short at 10 
 | A memory of the percentage | If a sample shows that it was too high, it rises at half the pace until the estimate has reached it. Only a loss of saved work lowers it |
 
 **Wrong guess.** That memory first kept the earliest estimate, which knew only the sparse start of the chain: 31% after 15 s of 570. While a fifth of the chain has no sample, the density is now taken to grow linearly.
-Adding the follower's time to the recheck's was up to three times too long at the end, where they run together.
+Once the fetch has ended, the recheck's pace says nothing, because the follower takes most of a limited rate: that ETA was up to three times too long. The recheck's calls are now priced as during the fetch, and the follower's time is added. In virtual time at 10 calls a second, 80 to 96% of a short run's readings are then within a factor of 2 (40 to 90% before). The table below predates that change.
 
 Real processes on a loaded machine, by `python -m benchmarks.progress_accuracy`, with the `demo` profile at a scale of 0.3. The share is of the readings after the first fifth:
 

@@ -96,7 +96,9 @@ class BackfillEstimator:
         """With the unsaved work and the follower's calls at that time."""
         self._first_head: tuple[float, int] | None = None
         self._catch_up_start: tuple[float, float] | None = None
-        """When the fetch ended, and the follower's estimated seconds then."""
+        """When the fetch ended, and the seconds that were left then."""
+        self._seconds_per_call = 0.0
+        """As last measured during the fetch."""
         self._max_catch_up_calls = 0.0
         for kind, profile in self.profiles.items():
             # Sources that are nearly complete say nothing about the work of one that was just added.
@@ -119,16 +121,17 @@ class BackfillEstimator:
         if not limits.max_range and self.profiles[RecordKind.EVENTS].is_empty:
             return Estimate(0.0)
         unverified = _to_array(self._find_unverified_blocks())
-        is_done = not (any(unsaved[RecordKind.EVENTS]) or len(unverified))
         fraction = self._estimate_fraction(_Backlog([_to_arrays(unsaved)], unverified), limits)
         catch_up_seconds = self._estimate_catch_up_seconds(now, limits)
         if any(unsaved[RecordKind.EVENTS]):
             self._catch_up_start = None
-        else:
-            catch_up_seconds *= self._measure_catch_up_slowdown(now, catch_up_seconds)
-        if is_done:
+        elif not len(unverified) or (limits.has_rate_limit and self._seconds_per_call):
+            # The follower now takes most of the rate, which the verification gets back afterwards.
             self._history.clear()
-            return Estimate(fraction, catch_up_seconds)
+            seconds = sum(self._count_work(_Backlog([_to_arrays(unsaved)], unverified), limits))
+            return Estimate(
+                fraction, self._correct_seconds(now, seconds * self._seconds_per_call, catch_up_seconds)
+            )
         # A range that is scanned but not proven takes about as many calls again.
         stages = []
         for is_scan in False, True:
@@ -140,8 +143,6 @@ class BackfillEstimator:
                         unsaved[kind].remove(task.first_block, min(last_block, task.last_block))
             stages.append(_to_arrays(unsaved))
         seconds = self._estimate_seconds(now, _Backlog(stages, unverified), limits)
-        if self._catch_up_start is not None:  # The follower runs beside the rest of the verification.
-            return Estimate(fraction, None if seconds is None else max(seconds, catch_up_seconds))
         return Estimate(fraction, None if seconds is None else seconds + catch_up_seconds)
 
     def _estimate_fraction(self, unsaved: _Backlog, limits: CallLimits) -> float:
@@ -184,6 +185,8 @@ class BackfillEstimator:
         work_left, work_done = sum(left), sum(earlier_left) - sum(left)
         if work_done <= min(MIN_MEASURED_CALLS, MIN_MEASURED_SHARE * work_left):
             return None
+        if left[0]:
+            self._seconds_per_call = (now - start_time) / work_done
         window_count, verified_work = work_left / work_done, earlier_left[1] - left[1]
         # Under a rate limit the verification gets the fetch's calls later. Otherwise it may stay slower.
         if not limits.has_rate_limit and verified_work > MIN_OWN_PACE_SHARE * work_done:
@@ -199,12 +202,13 @@ class BackfillEstimator:
         spare_rate = max(rate - block_rate * self._count_block_calls(), MIN_CATCH_UP_SHARE * rate)
         return self._count_catch_up_calls() / spare_rate
 
-    def _measure_catch_up_slowdown(self, now: float, seconds_left: float) -> float:
-        """Return by which factor the follower has been slower than assumed. It fetches headers in advance."""
+    def _correct_seconds(self, now: float, verification_seconds: float, catch_up_seconds: float) -> float:
+        """Return their sum, times the slowdown since the fetch ended. Headers are fetched in advance."""
+        seconds_left = verification_seconds + catch_up_seconds
         start_time, total = self._catch_up_start = self._catch_up_start or (now, seconds_left)
-        header_seconds = seconds_left * HEADER_CALLS_PER_BLOCK / self._count_block_calls()
+        header_seconds = catch_up_seconds * HEADER_CALLS_PER_BLOCK / self._count_block_calls()
         expected_seconds = max(0.0, total - seconds_left) + min(header_seconds, total)
-        return max(1.0, (now - start_time) / max(expected_seconds, MIN_WINDOW_SECONDS))
+        return seconds_left * max(1.0, (now - start_time) / max(expected_seconds, MIN_WINDOW_SECONDS))
 
     def _count_block_calls(self) -> float:
         density = float(self.profiles[RecordKind.EVENTS].estimate_densities()[-1])

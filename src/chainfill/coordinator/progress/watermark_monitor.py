@@ -143,6 +143,8 @@ class WatermarkMonitor:
             watch.header_block = max(watch.header_block, watermark)
             while watch.header_block < watch.horizon_block and self._has_header(watch.header_block + 1):
                 watch.header_block, watch.progress_time = watch.header_block + 1, now
+                if watermark == state.backfill_end_block:
+                    watch.samples.clear()  # The lag grows until the first catch-up has its headers.
         if not watch.samples or now - watch.samples[-1].time >= SAMPLE_INTERVAL_SECONDS:
             # A catch-up reports the head that it has linked, which may be an earlier one.
             head_block = max(head_block, watch.samples[-1].head_block if watch.samples else 0)
