@@ -128,10 +128,9 @@ class BackfillEstimator:
         elif not len(unverified) or (limits.has_rate_limit and self._seconds_per_call):
             # The follower now takes most of the rate, which the verification gets back afterwards.
             self._history.clear()
-            seconds = sum(self._count_work(_Backlog([_to_arrays(unsaved)], unverified), limits))
-            return Estimate(
-                fraction, self._correct_seconds(now, seconds * self._seconds_per_call, catch_up_seconds)
-            )
+            call_count = sum(self._count_work(_Backlog([_to_arrays(unsaved)], unverified), limits))
+            verification_seconds = call_count * self._seconds_per_call
+            return Estimate(fraction, self._correct_seconds(now, verification_seconds, catch_up_seconds))
         # A range that is scanned but not proven takes about as many calls again.
         stages = []
         for is_scan in False, True:
