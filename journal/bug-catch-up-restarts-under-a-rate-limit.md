@@ -20,5 +20,6 @@ The same workload in virtual time, with the follower's state printed each second
 **Wrong guess.** I expected the follower's fix to shorten the recovery. Alone it did not: three of five seeds still had no answer after 50 s.
 
 **Not changed.** Under the limit, abandoned heads pile up: none may be dropped while a later head of its endpoint is unlinked, and linking them takes all calls. Dropping them sooner [has served abandoned blocks](review-of-head-tests.md).
+The same stalls a chain with 12 s blocks, a reorg every 15 s, and 2 or 3 calls a second. It goes live without the reorgs. Linking one head at a time, the newest first, changed nothing in six such runs, and was not kept.
 
 **Test.** `test_frequent_reorgs_do_not_restart_a_catch_up_under_a_rate_limit`.

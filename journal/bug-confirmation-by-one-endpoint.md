@@ -19,6 +19,10 @@ An endpoint is left out once its poll has failed, or has taken 0.9 s longer than
 The tester's script then had no wrong answer in 5 of 5 reorgs.
 
 **Cost.** When one of several endpoints begins to hang on a chain with slow blocks, `latest` waits once, for up to 0.5 s in the simulation. With 1 s blocks it does not wait.
+With 12 s blocks, two endpoints take 17.9 calls for a block instead of 16.7, and its mean delay is 0.53 s instead of 0.39 s, since their polls no longer alternate. With blocks of 0.25 and 2 s, neither figure changes.
+
+**A regression.** The time of an answer was first kept with its head. A head far below the stored blocks is dropped as soon as any request shows the next, and nothing was then confirmed until that endpoint's next poll.
+An independent tester (a model) saw a refusal in 26 to 42 of 70 seconds beside an endpoint that was syncing. The times are kept with the endpoint now.
 
 ## An outage of all endpoints
 

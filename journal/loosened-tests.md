@@ -277,5 +277,6 @@ By the developer of the head (a model). Nobody else has checked these changes ye
 | `test_late_receipts.py` | 0.35 s, from 0.1 s | 0.1 s again: an endpoint whose receipts are known to be late is queried at once |
 | A hanging endpoint at a new term, with processes | Deleted | A strict expected failure |
 | `test_returning_branch.py`, `test_disputed_branches.py` | The old bounds only under `"fetched"` | Each has a strict expected failure at the default level |
+| The chain `trailing` of `test_returning_branch.py` | It required the log that only one of two endpoints has. Without a root, such a block is now refused | It requires that refusal with its reason, and the log within 10 s once both have it |
 | `test_deep_reorg_evidence.py` | A sole node that syncs again may have finalized blocks refused | The old assertion is a strict expected failure in `test_head_known_issues.py` |
 | `test_new_blocks.py` | An announced block costs its header, and the case with other hashes in the receipts was gone | That case is back. The header is the price of [not trusting an announcement](bug-announced-header-trusted.md) |

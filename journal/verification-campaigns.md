@@ -175,3 +175,20 @@ The campaign now compares `event_count` and the new blocks' digest whenever the 
 
 Seed 915006 stalled in both, 915015 only before, and 915061 only after. A seed does not repeat a run exactly: 915061 stalled in 2 of 4 runs after and in 0 of 3 before, and a fourth run before did not end within 200 s of real time.
 Its endpoint has a hidden cap, a shard boundary, and lagging backends for half of the calls. The first time, the stall outlasted those faults by 40 s without a reason. It is not traced, and may be a regression.
+
+## The recorded stalls, run again
+
+Each of 21 recorded seeds ran once in virtual time at a4eafeac. The two `--rare` seeds were not run. A seed does not repeat a run exactly, so a right run only shows that the stall is not certain.
+
+| Seeds | Result |
+|---|---|
+| 266758308, 266758707, 885408000, 885408069, 965310252, 620172852, 1013493807, 118393511, 474894918, 474895041, 474895171, 487084788, 511405384, 511405463, 915015, and `--head` 641847100 | Right |
+| 487084739 | Rightly stalled, on another network |
+| 511405449 | Stalled at a skipped number of a chain whose parent hashes never link. The campaign pauses the chain before that number is finalized, which is the known limit |
+| 915006, 915061 | Stalled in the backfill or its recheck |
+| 647224607 | Stopped after 5 minutes of CPU time: 550,000 calls, nearly all for single receipts of repeated repairs |
+
+Fresh seeds at 45476cf6: `--head` from 7202000, 60 right of 60; `--head --no-root` from 7203000, 40 of 40; and from 7204000, 42 right, 7 rightly stalled and 1 wrongly. That one (7204044) stalled in the backfill, with a reason, and ended with its faults.
+
+**Receipts that trail.** `--head` 7202051 was right, but took 650,000 calls. Its node had no `eth_getBlockReceipts`, and lacked most receipts of 100 new blocks for 6 s. Each missing one was requested three times or more in a row.
+Now about 8 are requested again, and the others only once one of those has come. A block of 200 transactions takes under 250 calls instead of 596 (`test_receipts_that_a_node_has_yet_to_index_are_not_all_requested_again`).

@@ -52,6 +52,7 @@ def choose_after(responses, endpoint_count, follower=None):
         for _ in range(int(count or 1)):
             head = follower.record_head(source, build_header(name[0], int(name[1:])), now, now)
             head.record_poll(Poll(now, 0))
+            source.record_answer(head, now)
         source.ready_time = now if source.is_awaited else source.ready_time
         source.is_awaited, source.identified_time = False, now
         choice = follower.update_choice(now)

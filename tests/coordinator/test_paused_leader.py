@@ -99,6 +99,27 @@ def test_slow_endpoint_hardly_delays_the_confirmations_of_a_fast_one(fault, bloc
     assert simulation.readable_ticks.count(False) * TICK_SECONDS <= 0.5 * (block_seconds > 1)
 
 
+@pytest.mark.parametrize("block_seconds", [1, 12])
+def test_endpoint_far_behind_delays_no_confirmation_although_other_requests_see_its_heads(block_seconds):
+    simulation = Simulation(Scenario([[0], [0]], 1, block_seconds=block_seconds), seed=1)
+    state, endpoint = simulation.world.state, simulation.endpoints[1]
+    blocks = simulation.history[-1]
+    numbers = [number for number in range(state.tip.number) if not state.get_block_hash(number)]
+    served = blocks[: numbers[0] + 1]
+    endpoint.route = lambda _: served
+    simulation.run(24, has_faults=False)
+    simulation.readable_ticks.clear()
+
+    for number in numbers[1:]:
+        served = blocks[: number + 1]
+        simulation.leader.record_response(1, served[-1].header, simulation.loop.seconds)
+        simulation.leader.run_for(0.01)
+        assert simulation.leader.follower.choice.poll is not None
+        simulation.run(1, has_faults=False)
+
+    assert all(simulation.readable_ticks) and len(numbers) > 10
+
+
 def test_blocked_event_loop_does_not_count_as_the_silence_of_an_endpoint():
     """The poll's request times out meanwhile, and its retry takes a second."""
     simulation = start_simulation(0.03, block_seconds=2)

@@ -2,6 +2,7 @@
 
 import time
 
+from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import MAX_LAG_SECONDS, copy_chain, mine_until_confirmed
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 from tests.harness.known_issues import check_expected, mark_known_issue
@@ -58,6 +59,16 @@ def test_return_to_an_abandoned_branch_after_a_restart_is_followed_within_5_seco
     time.sleep(3)
     assert list_latest_hashes(indexer, "trailing") is None
     trailing.route_to(first_branches[trailing])
+
+    def is_disputed():
+        """No root decides between an omitted and a false log, so the block waits for the first node."""
+        assert list_latest_hashes(indexer, "trailing") in (None, [first_hash])
+        return "block 100 may be wrong" in (
+            indexer.get_clients("trailing")[0].get_status()["stall_reason"] or ""
+        )
+
+    wait_until(is_disputed, "the dispute of block 100", 10)
+    faulty.route_to(first_branches[trailing])
     for name, deadline in (
         ("trailing", time.monotonic() + 10),
         ("stopped", reorg_time + MAX_LAG_SECONDS + 5),

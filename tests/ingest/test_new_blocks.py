@@ -1,5 +1,6 @@
 """What a read of new blocks costs, and which level it reaches. The faults are rows of tests/scenarios."""
 
+import itertools
 import time
 from collections import Counter
 from contextlib import asynccontextmanager
@@ -9,7 +10,7 @@ import msgspec
 import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
-from chainfill.ingest.blocks.receipts_reader import get_profile
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks, get_profile
 from chainfill.ingest.head import block_queries, block_reader
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.model.assurance import AssuranceLevel
@@ -31,6 +32,7 @@ from tests.scenarios.chain import (
 )
 from tests.scenarios.faults import (
     INTERNAL_ERROR,
+    NO_BLOCK_RECEIPTS,
     NO_RECEIPTS,
     All,
     Alter,
@@ -156,6 +158,19 @@ async def test_announcement_proves_nothing_that_the_full_header_refuses(fault, f
         announced = announce_header(await provider.client.get_header(400, 0), **fields)
         with pytest.raises(RpcError, match="block 400"):
             await read_head_blocks(provider.client, [announced], LOG_FILTER)
+
+
+async def test_receipts_that_a_node_has_yet_to_index_are_not_all_requested_again():
+    chain = replace(CHAIN, own=[*range(1, 400), *[400] * 200], other=())
+    counter = itertools.count()
+    fault = Reply(None, Route.TRANSACTION_RECEIPT, lambda call: is_last_block(call) and next(counter) >= 2)
+    async with open_chain(chain, NO_BLOCK_RECEIPTS, fault) as (provider, read_blocks):
+        await read_blocks(398)
+        header = await provider.client.get_header(400, 0)
+        provider.call_counts.clear()
+        [block] = await fetch_verified_blocks(provider.client.get_head_client(0), [header])
+    assert not block.is_complete
+    assert 200 <= provider.call_counts["eth_getTransactionReceipt"] < 250
 
 
 async def test_long_read_is_divided_by_its_transactions_and_runs_in_threads(monkeypatch):

@@ -568,7 +568,9 @@ class _Chooser:
         for source in self._sources:
             is_absent = source.is_subscription or source.is_silent or source.is_overdue
             if source.endpoint_index != lead.source.endpoint_index and not is_absent:
-                times = (head.answer_time for head in source.heads.values() if head.first_time < barrier_time)
+                times = (
+                    time for first_time, time in source.answer_times.items() if first_time < barrier_time
+                )
                 if (end_time := max(times, default=-math.inf) + ARRIVAL_SECONDS) < lead.last_poll.start_time:
                     max_time = min(max_time, end_time)
                     self._choice.awaited_sources.append(source)

@@ -223,7 +223,8 @@ class EndpointPoller:
             raise RpcError(f"{self.source.label}: it has no latest block")
         await self._listener.check_head(self._index, header)
         if head := self.source.heads.get(header.hash):
-            head.record_poll(poll, get_running_time() - start_time)
+            head.record_poll(poll)
+            self.source.record_answer(head, poll.start_time + get_running_time() - start_time)
             self._last_poll = max(poll, self._last_poll or poll)
             self._listener.request_update()
         return header

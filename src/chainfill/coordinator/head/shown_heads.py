@@ -44,8 +44,6 @@ class ShownHead:
     first_time: float
     last_time: float
     last_poll: Poll | None = None
-    answer_time: float = -math.inf
-    """When `last_poll` was answered, less any pause of the leader since its request."""
     is_assumed: bool = False
     """It is the stored tip, which every endpoint is taken to have when a term starts."""
     is_gone: bool = False
@@ -58,9 +56,8 @@ class ShownHead:
     finalized_block: int = -1
     """That of `source` when it last showed this head. A later tag may be of a branch that has replaced it."""
 
-    def record_poll(self, poll: Poll, running_seconds: float = 0.0) -> None:
+    def record_poll(self, poll: Poll) -> None:
         self.last_poll = max(self.last_poll or poll, poll)
-        self.answer_time = max(self.answer_time, poll.start_time + running_seconds)
 
 
 @dataclass(eq=False)
@@ -93,6 +90,8 @@ class HeadSource:
     retry_running_time: float = -math.inf
     """When another endpoint has last recovered from an outage that this one has shared."""
     polls: deque[Poll] = field(default_factory=lambda: deque(maxlen=MAX_POLL_COUNT))
+    answer_times: dict[float, float] = field(default_factory=dict)
+    """By `first_time` of a recent head, when a poll has last returned it, less any pause meanwhile."""
     is_sampling: bool = False
     """After a time without responses, several requests look for the backends behind the URL."""
     ready_time: float = -math.inf
@@ -151,6 +150,12 @@ class HeadSource:
         head.finalized_block = self.finalized_block
         self.request_times.append(request_time)
         return head
+
+    def record_answer(self, head: ShownHead, answer_time: float) -> None:
+        times = self.answer_times
+        times[head.first_time] = max(times.pop(head.first_time, answer_time), answer_time)
+        if len(times) > MAX_POLL_COUNT:
+            del times[next(iter(times))]
 
     def record_reported_head(self, header: BlockHeader, now: float) -> None:
         """Record the response to a worker. It may be old, so it revives no head."""

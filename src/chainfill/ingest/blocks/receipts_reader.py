@@ -52,6 +52,8 @@ MAX_CONCURRENT_BATCHES = 16
 TRANSACTION_ATTEMPTS = 3
 FLAKY_TRANSACTION_ATTEMPTS = 12
 """Both count consecutive rounds that add no receipt. The second applies once a retry has added one."""
+RETRY_SAMPLE_COUNT = 8
+"""Of the missing receipts, about so many are requested again, and the others once one of those has come."""
 SAMPLE_DISTANCES = ((2, 3, 5, 8), (13, 21, 34, 55, 89, 144))
 """Below the head. The second group is read only if the first has too few blocks with transactions."""
 SAMPLE_SIZE = 2
@@ -357,6 +359,8 @@ class _Reader:
             if failed - failures.keys():
                 max_idle_count = FLAKY_TRANSACTION_ATTEMPTS
             idle_count = 0 if len(served) > served_count else idle_count + 1
+            if not (failed - failures.keys()):  # A node that is still indexing would lack all of them again.
+                retried = retried[:: max(1, len(retried) // RETRY_SAMPLE_COUNT)]
             indexes, unrequested = sorted([*retried, *unrequested]), range(0)
         return collector
 
