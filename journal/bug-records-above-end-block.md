@@ -20,6 +20,7 @@ The code showed three more: the recheck's correction of a wrong block waits for 
 | Replace a lost record only through `end_block` | Its row count for that part is unknown, so the check against a provider that returns fewer events would be lost |
 | Always discover through the end of such records | A merged record of a sparse chain spans millions of blocks |
 
-**Cost.** A backup fails for the 90 s until the object counts as lost. No new format. Both scripts pass: the repair took 3 s, and the backup succeeded after 96 s.
+**Cost.** A backup fails for the 90 s until the object counts as lost. So does `/children` in a process that has not loaded a lost object of children. No new format. Both scripts pass: the repair took 3 s, and the backup succeeded after 96 s.
+In a cluster, replication reported a lost segment by itself, and it left the catalog within 102 s. After the loss of events and children, a raised `end_block` gave the exact chain.
 
 **Tests.** `tests/coordinator/test_unneeded_blocks.py`.

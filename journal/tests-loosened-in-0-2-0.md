@@ -20,3 +20,46 @@ Their set-up no longer works, or never did here. These tests show what they chec
 | A finding after a failover repairs the earlier leader's blocks | The recheck finds the first fault | `test_new_url_answers_for_the_blocks_of_the_old_one` and its neighbours |
 | The sink under `transaction_timeout` | It needs PostgreSQL 17, with which it is right | `test_loads_and_deletions_shrink_until_they_fit_into_a_timeout` raises that error in any version |
 | `verify` behind a proxy that hides a cut | Its backfill takes over 120 s, see [bug-large-blocks.md](bug-large-blocks.md) | `test_verify_takes_no_export_that_was_cut_between_two_batches_for_the_stored_events` |
+
+## A review (a model) of the later changes
+
+The reviewer wrote none of these tests. "Caught" means that the test failed with that bug planted in the source.
+
+### Bounds on events that are fetched again
+
+The planted bug fetches one saved record again, after the restart or at the `apply`.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `test_crash_recovery.py` | Its widened bound below the watermark, 30 events, is strict enough. But under `"fetched"` no record lay above the watermark at the crash, in 2 of 2 runs. At the default level the bound allowed any refetch there | A stalled block leaves records above a gap. Each saved record is checked: it is served not at all, or once if its recheck is due. Caught in 3 of 3 modes |
+| `test_extended_source.py` | Weak: a refetched record of 2,931 to 11,452 events passed in 3 of 3 tests | At most 2,000 distinct saved events may be served. Caught in 3 of 3. A smaller record, or an unfinalized one, still looks like admission's samples, which read up to about 800 |
+
+### Tests below the default level
+
+| Tests | Verdict |
+|---|---|
+| `World` of the verification planner | It defaulted to `"fetched"` without need. Only two tests of the recheck's start delay and one of a change of level still name it |
+| The two long chains of `test_finality.py`; the repair under failovers in `test_operator_commands.py` | Pinned without need. They run at the default level |
+| `test_repair_of_pruned_blocks_is_abandoned` | It needed no disabled block check, and has it again |
+| `test_apply.py`, `test_backup.py`, `test_supervisor.py`, `test_source_end_block.py`, `test_saved_source_reads.py`, `test_refetched_rows.py`, `test_portal.py`, the late child of `test_discovery_repair.py` | Kept: each bounds calls or served logs. The portal's recheck would need 60,000 calls |
+| `test_consumers.py`, `test_returning_branch.py`, `status_cases.py`, the unfinalized repair of `test_discovery_repair.py` | Kept: they test what that level promises |
+| `test_discovery_gate.py`, `test_saved_fork_repair.py`, `test_mixed_numbering.py`, `test_verify_references.py`, the deep reorg of `test_storage_faults.py`, the other repairs | Kept: the verification would correct the store before the mechanism under test does |
+| `test_log_identity.py` | Kept: its store was never rechecked and has no provider |
+
+### Other edits
+
+| Edit | Verdict | Planted bug |
+|---|---|---|
+| `without_hedges` in six tests of receipts | The same bounds. They no longer notice hedges that come too early, which `test_hedging.py` catches | Six, one for each test: all caught |
+| The two rows `fetch_omits_a_log_…` | The first was a known failure while a fetch counted as a read, so it can fail. It is exact with seeds 1, 3 and 4. With seed 2 its fault hits the recheck, and three blocks are wrong: the known issue "All three reads lack it" | |
+| The rows `an_older_database_for_a_while` | As strict at the default level. Under `"fetched"`, all four have a wrong read | |
+| The deleted tests of a fetch that counts as a read | Their code is gone. The remaining count rose to two full reads | |
+| Wrong reads as strict expected failures | Stricter. Both cases of the deleted test still run | |
+| The four replacements of scripts, above | Each can fail. The one for late logs tests the `apply` only without receipts | Due blocks forgotten at a restart; no inherited blocks; a fatal timeout; a short Arrow stream accepted: all caught |
+| Deleted files of expected failures | Each test has a successor of the same subject | |
+| `test_reorg_that_only_a_worker_has_seen…` | Narrower: it reads after 5 s, as promised, where it could read after 10 s. By then that head has expired, and the stopped backend is believed again | The worker's head is dropped: caught |
+| `test_metadata_outage.py`, `test_terms.py` | Stricter: 9 s instead of 13 s, and no permit for the head | Permits without a lease: caught by `test_terms.py` alone, since the chain has stopped by then |
+| Three rows, and five cases of `test_settlement.py`, in which an endpoint omits a log from its receipts too, without a root | **Weaker**: from exact to refused beside an honest endpoint. That is the price of [refusing false logs](disputed-logs.md) | |
+| The row `honest_endpoint_is_added_later`, without a root | **Weaker**: it allows a withdrawn read, for the same reason | |
+| `test_handover_policy.py` | A handover needs 11 probes instead of 3, which ends those by chance | |
+| `test_repair_ends_although_no_leader_lasts_for_a_whole_fetch` | Changed by the reviewer, so not reviewed. It kills the leader only for queries with an address, and only until the repair is committed. Since a repair fetches only its range, each leader's probe read that block too, and its hedges killed every leader within 0.5 s | |
