@@ -177,7 +177,7 @@ class VerificationReport(Struct, tag=18):
     disputed_blocks: dict[int, int] = {}
     """Those of them that have two versions, each with the number of endpoints that have answered."""
     wrong_blocks: list[WrongBlock] = []
-    history_start: int | None = None
+    history_start: int = 0
     """The result of `VerificationTask.searches_history`."""
     repaired_blocks: list[int] = []
     """They were marked as wrong, and all of their records now have the settled logs."""

@@ -67,7 +67,9 @@ class Pass:
     task_row_count: int = 0
     """These three only pass from one task to the next."""
     history_start: int = 0
-    """The last result of `VerificationTask.searches_history`."""
+    """The highest result of `VerificationTask.searches_history`."""
+    has_searched: bool = False
+    """Until then it has one task at a time, since a query across pruned blocks may pass for an omission."""
     undecided: BlockSet = field(default_factory=BlockSet)
     undecided_reason: str = ""
     failures: deque[tuple[range, str]] = field(default_factory=lambda: deque(maxlen=RETAINED_FAILURES))
@@ -157,7 +159,7 @@ class Pass:
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
         self.call_weight += report.call_weight
         self.task_row_count = report.task_row_count or self.task_row_count
-        self.history_start = self.history_start if report.history_start is None else report.history_start
+        self.history_start = max(self.history_start, report.history_start)
         self.excess_rates |= report.excess_rates
         self.pruned_blocks |= report.pruned_blocks
         for number, self.undecided_reason in sorted(report.undecided_blocks.items(), reverse=True):

@@ -303,6 +303,7 @@ class VerificationPlanner:
         if own_pass is None:
             return
         own_pass.task_count -= 1
+        own_pass.has_searched |= task.searches_history and own_pass.history_start <= task.first_block
         if lease.next_block > task.last_block:
             if lease.is_tail:
                 own_pass.tail = task.last_block, self._now
@@ -357,6 +358,7 @@ class VerificationPlanner:
         if len(self._implausible_gaps) > 2 * MAX_GAP_COUNT:
             self._implausible_gaps = heapq.nsmallest(MAX_GAP_COUNT, self._implausible_gaps)
         if lease.own_pass is not None:
+            lease.own_pass.has_searched |= lease.task.searches_history and bool(report.compared_blocks)
             lease.next_block = report.compared_blocks[1] + 1 if report.compared_blocks else lease.next_block
             is_proof_required = (
                 lease.task.method is VerificationMethod.BLOCK_CHECK and not lease.task.is_background
@@ -493,6 +495,11 @@ class VerificationPlanner:
             and not (self._has_portal or is_recheck_new(self._state, definition))
         )
 
+    def _needs_search(self, own_pass: Pass, definition: ChainDefinition) -> bool:
+        """See `VerificationTask.searches_history`."""
+        is_due = own_pass.is_failing or not own_pass.has_searched
+        return is_due and own_pass in self.rechecks and is_recheck_new(self._state, definition)
+
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
             return self._is_enabled(own_pass, definition)
@@ -617,7 +624,10 @@ class VerificationPlanner:
         is_urgent = self._is_urgent(own_pass, definition)
         if not (is_urgent or self._is_enabled(own_pass, definition)):
             return None
-        if own_pass.task_count >= self._get_max_task_count(own_pass, is_urgent):
+        max_count = self._get_max_task_count(own_pass, is_urgent)
+        if own_pass.task_count >= (
+            min(1, max_count) if self._needs_search(own_pass, definition) else max_count
+        ):
             return None
         scan = self._scan_blocks(own_pass, definition, is_urgent)
         first_block, last_block = find_lowest_unclaimed(scan.timelines), scan.last_block
@@ -638,9 +648,7 @@ class VerificationPlanner:
                 return None
             options: dict[str, Any] = {"excess_rates": dict(own_pass.excess_rates)}
             options["confirms_timestamps"] = is_urgent and self._drops_timestamps(definition)
-            options["searches_history"] = (
-                own_pass in self.rechecks and own_pass.is_failing and is_recheck_new(self._state, definition)
-            )
+            options["searches_history"] = self._needs_search(own_pass, definition)
         else:
             first_block, end_block, options = self._plan_block_check(
                 own_pass, scan.timelines, first_block, is_urgent

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from chainfill.coordinator.maintenance.verification.levels import list_waivers
 from chainfill.coordinator.maintenance.verification.passes import Pass
 from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
 from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, RECHECKED_MARK, UNDECIDED_MARK
@@ -22,6 +23,8 @@ def explain_stall(
     """Return why the watermark does not pass a wrong block, or one that lacks the required level."""
     if reason := planner.wrong_blocks.get_stall_reason():
         return reason
+    if list_waivers(state, planner.get_oldest_block()):
+        return None  # The next promotions commit them.
     for definition in state.definitions:
         if (level := definition.required_level) and (
             cause := _explain_missing_level(state, planner, endpoints, definition, level)

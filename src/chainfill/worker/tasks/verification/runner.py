@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 
-from chainfill.ingest.admission.history import admit_endpoint
 from chainfill.metastore.coverage import get_child_source_mask, get_gate_mask
 from chainfill.metastore.manifest import ManifestEntry
 from chainfill.metastore.operations import FetchContext
@@ -25,6 +24,7 @@ from chainfill.worker.tasks.runner import TaskError, WorkerResources
 from chainfill.worker.tasks.verification.block_check import BlockCheck
 from chainfill.worker.tasks.verification.block_repair import build_repaired_record
 from chainfill.worker.tasks.verification.findings import Findings
+from chainfill.worker.tasks.verification.history_search import find_history_start
 from chainfill.worker.tasks.verification.pruned_sources import PrunedSourceCheck
 from chainfill.worker.tasks.verification.range_reader import RangeReader
 from chainfill.worker.tasks.verification.recheck import Recheck
@@ -94,8 +94,9 @@ class VerificationRunner:
         stored = StoredRows(blobs, self._matcher, task.records, task.event_mask, task.child_mask)
         client = self._create_client(self._permits, task.endpoint_index)
         if task.searches_history:
-            findings.report.history_start = history_start = await self._find_history_start(client)
-            if history_start > task.first_block:
+            [log_filter, *_] = findings.settler.build_filters(client, task.last_block)
+            findings.report.history_start = await find_history_start(client, task, stored, log_filter)
+            if findings.report.history_start > task.first_block:
                 return
         if task.method is VerificationMethod.REPAIR:
             await self._settle_marked_blocks()
@@ -107,13 +108,6 @@ class VerificationRunner:
             with self._resources.recheck_budget.reserve_rows(task) as part:
                 stored = StoredRows(blobs, self._matcher, part.records, task.event_mask, task.child_mask)
                 await Recheck(part, stored, findings, RangeReader(self._open_exchange, client)).run()
-
-    async def _find_history_start(self, client: EndpointClient) -> int:
-        """The pool is not told: only a fetch tests its findings again, and none may follow."""
-        blocks = range(self.task.first_block, max(self.task.last_block, client.limits.lowest_head) + 1)
-        [log_filter, *_] = self._findings.settler.build_filters(client, self.task.last_block)
-        finding = (await admit_endpoint(client, blocks, (), log_filter)).finding
-        return finding.history_start if finding is not None and finding.log is None else 0
 
     async def _settle_marked_blocks(self) -> None:
         shown = {
