@@ -137,6 +137,8 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 ## Lookups and streams
 
 - [Sharing capacity among keys](admission.md)
+- [Refusing every kind of overload at once](overload-of-every-route.md)
+- [A SQL process for each key, and views within `--cache-gib`: built and removed](limits-that-were-undone.md)
 - [Serving under load](api-serving.md)
 - [Snapshots, cursors and the stream](api-snapshots-and-cursors.md)
 - [Scans of segments that are not cached](cold-scans.md)

@@ -2,12 +2,16 @@
 
 import asyncio
 import contextlib
+import gc
+import itertools
 import os
 import ssl
+import weakref
 from dataclasses import replace
 from random import Random
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -26,6 +30,8 @@ from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.settings import S3Location
 from chainfill.storage import ObjectStoreError
+from chainfill.storage.cache import lru
+from chainfill.storage_node import lookup_service
 from chainfill.storage_node.bucket_holders import update_membership
 from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import build_batch, format_hex
@@ -273,3 +279,30 @@ async def test_nodes_divide_the_cache_of_a_bucket_and_forget_a_stopped_node(clus
     for _ in range(100):
         await update_membership(cluster.store, settings)
     assert [node.name for node in await list_storage_nodes(cluster.store)] == ["b", "c"]
+
+
+async def test_refresh_of_the_indexes_continues_after_an_exception(cluster, monkeypatch):
+    monkeypatch.setattr(lookup_service, "RUN_REFRESH_SECONDS", 0.001)
+    await cluster.start_holders("a")
+
+    refresh = Mock(side_effect=itertools.chain([OSError("unreadable")], itertools.repeat(None)))
+    monkeypatch.setattr(cluster.servers["a"].key_runs, "refresh", refresh)
+
+    await wait_until_async(lambda: refresh.call_count > 1, "a second refresh")
+
+
+async def test_scanner_drops_the_partitions_that_are_no_longer_read(chain, entries, monkeypatch):
+    await assert_finds_address(chain, entries)
+    scanner, snapshot = chain.scanner, chain.snapshot
+    [partition] = scanner._get_partitions(snapshot, RecordKind.EVENTS, 0, LAST_BLOCK)
+    references = [weakref.ref(item) for item in (partition.catalog, partition.key_runs)]
+    monkeypatch.setattr(lru, "MAX_IDLE_SECONDS", 0)
+    del partition
+
+    other = replace(
+        snapshot, definition=msgspec.structs.replace(snapshot.definition, name="other", chain_id=2)
+    )
+    scanner._get_partitions(other, RecordKind.EVENTS, 0, LAST_BLOCK)
+
+    gc.collect()
+    assert [reference() for reference in references] == [None, None]
