@@ -298,3 +298,17 @@ async def test_admitted_entry_is_served_while_lighter_ones_keep_arriving(monkeyp
 
     await asyncio.gather(*map(run_request, [LIGHT, HEAVY] + [LIGHT] * 100))
     assert order.index("heavy") == 2
+
+
+async def test_streams_that_connect_together_are_not_ranked_behind_a_heavier_client(monkeypatch):
+    monkeypatch.setattr(cpu_scheduler, "SHARED_SLICE_SECONDS", 0)
+    monkeypatch.setattr(cpu_scheduler, "STARVATION_SECONDS", 60)
+    scheduler, order = CpuScheduler(), []
+
+    async def record_start(name):
+        order.append(name)
+
+    streams = [scheduler.run(Account("streams", 0.0), record_start("stream"), False) for _ in range(100)]
+    await asyncio.gather(*streams, scheduler.run(Account("lookups", 0.01), record_start("lookup")))
+
+    assert order[-1] == "lookup"

@@ -141,8 +141,10 @@ class CpuScheduler:
 
     def _request_slice(self, account: Account, can_reject: bool) -> asyncio.Future[bool]:
         waiter = _Waiter(account.client, asyncio.get_running_loop().create_future(), can_reject)
-        level = self._get_level(account.client, account.load)
-        self._waiting_counts[account.client] += 1
+        level = get_level(account.load)
+        if can_reject:  # Any other entry would keep its raised level for as long as an overload lasts.
+            level = self._get_level(account.client, account.load)
+            self._waiting_counts[account.client] += 1
         demotion = min(int(account.total_cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
         self._backlog.add(Entry(waiter, level, level + demotion, time.monotonic()))
         self._schedule_dispatch()
@@ -180,7 +182,7 @@ class CpuScheduler:
             if client in clients or (clients and entry.priority > first_priority + MAX_BATCH_PRIORITY_GAP):
                 return
             self._backlog.remove(entry)
-            decrement_count(self._waiting_counts, client)
+            decrement_count(self._waiting_counts, client, int(can_reject))
             if grant.cancelled():
                 continue
             is_late = can_reject and now - entry.arrival_time > MAX_START_DELAY_SECONDS
