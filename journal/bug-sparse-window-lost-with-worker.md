@@ -14,4 +14,4 @@
 
 **Cost.** 9% more calls there. A worker that dies more often than every 227 calls still saves little.
 
-**Test.** `test_sparse_task_proves_a_range_between_faults_14_seconds_apart`.
+**Test.** `test_sparse_task_proves_a_range_between_faults`, with an expected failure for faults 5 s apart.

@@ -32,3 +32,4 @@ A faulty endpoint with a root of its own makes no root decide, so `test_proof_ag
 A refused block is settled again at least every 20 s, instead of 60.
 
 **What remains.** A false log of an unlisted transaction that directly follows the header's is served. So is, without a root, any false log beside an honest endpoint without receipts.
+The rows `false_logs/*_is_served_beside_an_honest_endpoint` are their expected failures.

@@ -20,8 +20,20 @@ def check_call_count(call_count, max_count):
         raise TooManyCallsError(f"expected at most {max_count} calls, got {call_count}")
 
 
-async def test_sparse_task_proves_a_range_between_faults_14_seconds_apart():
-    """At 20 calls a second, the next fault discards whatever 280 calls have not proven."""
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        14,
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                reason="journal/bug-sparse-window-lost-with-worker.md", raises=TooManyCallsError, strict=True
+            ),
+        ),
+    ],
+)
+async def test_sparse_task_proves_a_range_between_faults(seconds):
+    """At 20 calls a second, the next fault discards whatever the calls of `seconds` have not proven."""
     provider = FakeProvider([1, 1_999_950], 2_000_000)
     provider.max_range = 200
     async with open_client(provider) as (client, permits):
@@ -30,7 +42,7 @@ async def test_sparse_task_proves_a_range_between_faults_14_seconds_apart():
         fetcher = RangeFetcher(client, Matcher(DEFINITION, {}), 1, 0, 1_000, 200_999, 2_000_000, None)
         async with aclosing(aiter(fetcher)) as ranges:
             call_counts = [provider.call_count async for _ in ranges]
-    check_call_count(max(map(int.__sub__, call_counts, [0, *call_counts])), 280)
+    check_call_count(max(map(int.__sub__, call_counts, [0, *call_counts])), 20 * seconds)
 
 
 @pytest.mark.xfail(

@@ -253,6 +253,21 @@ ROWS = [
         for faults in [([fault], [])]
         for index in range(2)
     ),
+    *(
+        Scenario(
+            f"{name}_is_served_beside_an_honest_endpoint",
+            STALLED,
+            [fault],
+            CHAIN,
+            variants=variants,
+            other_endpoints=[Endpoint(*other_faults)],
+            timeout_seconds=30,
+        )
+        for name, variants, fault, other_faults in (
+            ("system_event", WITH_ROOT, add_log(SYSTEM_LOGS["system_event"]), []),
+            ("event_without_receipts", WITHOUT_ROOT, add_log(ADMITTED_EVENT, Route.DATA), [NO_RECEIPTS]),
+        )
+    ),
     Scenario(
         "disputed_event_that_the_bloom_admits_is_repaired",
         EXACT,
