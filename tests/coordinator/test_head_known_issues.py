@@ -90,3 +90,15 @@ def test_finalized_blocks_stay_readable_while_every_endpoint_syncs_again():
 
     first_block = poller.state.first_disputed_block
     check_expected(first_block == MAX_BLOCK, f"the blocks from {first_block} on are refused")
+
+
+@mark_known_issue("The links of abandoned heads take all calls")
+def test_follower_keeps_up_with_a_reorg_in_nearly_every_block_at_2_calls_a_second():
+    scenario = Scenario([[0]], 0, block_seconds=12, reorg_seconds=15, max_depth=6, options={"rate": 2})
+    lags = []
+    for seed in range(4):
+        simulation = Simulation(scenario, seed)
+        simulation.run(600)
+        lags.append(len(simulation.history[-1]) - 1 - simulation.world.state.tip.number)
+
+    check_expected(max(lags) < 10, f"the tip trails the head by {lags} blocks")
