@@ -16,7 +16,7 @@ Pages, filter polls and stream messages become shorter instead, down to the 128 
 **What the first version broke.** A second tester (a model) read one `eth_getLogs` result of 138 MB slowly. It took the whole budget, and every stream with a message over 128 KiB waited silently.
 Such a response now counts as half of the budget, one at a time, and only then were messages and polls shortened. A single log over 128 KiB still waits.
 
-**Measured.** X4RESULT With a budget of 192 MiB, 300 clients took 554 MiB, against the tester's 4,281.
+**Measured.** 600 clients take 454 MiB, against the tester's 8,156, and all get a page. With a budget of 192 MiB, 300 clients took 554 MiB.
 
 **Cost.** While slow readers fill the budget, large `eth_getLogs` and SQL results get 503.
 

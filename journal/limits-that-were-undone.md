@@ -15,6 +15,7 @@ closed the oldest idle one and forked. Shared layers of views were built under n
 | `GROUP BY` of 20,000 rows, p50 | 88-102 ms | 234-258 ms |
 | The same, 10 a second: p50, highest | 98 ms, 0.2 s | 1,330 ms, 18.4 s |
 
+`benchmarks/overload.py` at 5 queries a second from 100 keys agreed: a p50 of 139 instead of 42 ms.
 I had expected the 30 to 60 ms of [the first estimate](sql-confinement.md), and had landed it before measuring. A pool has four engines, so from five keys on every query starts cold processes.
 
 | Not built | Why |

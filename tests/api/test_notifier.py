@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from chainfill.api import live_feed
 from chainfill.api.follower import Follower
 from chainfill.api.live_feed import LiveFeed
 from chainfill.query.snapshots import ChainReader
@@ -113,3 +114,15 @@ async def test_subscription_gets_removed_logs_while_other_clients_get_all_time_s
     await leader.reorganize(107, length=3)
 
     await client.wait_for_logs(kept_logs)
+
+
+async def test_heartbeats_are_counted_while_the_feed_wakes_its_subscribers(monkeypatch):
+    monkeypatch.setattr(live_feed, "HEARTBEAT_SECONDS", 0)
+    feed = LiveFeed(None, None)
+    waiters = asyncio.gather(*(feed.wait_for_update(0) for _ in range(3 * live_feed.WAKES_PER_ITERATION)))
+    await asyncio.sleep(0)
+
+    await feed._wake_subscribers()
+
+    await waiters
+    assert feed.heartbeat_count == 3

@@ -67,6 +67,7 @@ class LiveFeed:
         self.version = 0
         """Rises when subscribers have something to send."""
         self.heartbeat_count = 0
+        self._heartbeat_time = time.monotonic()
         self.is_closed = False
         self._confirmation_time = -math.inf
 
@@ -122,18 +123,23 @@ class LiveFeed:
                 waiter.set_result(None)
             if count % WAKES_PER_ITERATION == 0 and not self.is_closed:
                 await asyncio.sleep(0)
+                self._count_heartbeat(time.monotonic())  # Under overload, this loop can take many seconds.
+
+    def _count_heartbeat(self, now: float) -> None:
+        if now - self._heartbeat_time >= HEARTBEAT_SECONDS - CHECK_INTERVAL_SECONDS:
+            self._heartbeat_time = now
+            self.heartbeat_count += 1
 
     async def _announce_updates(self) -> None:
         reader = self._reader
         previous_summary: object = None
-        heartbeat_time = time.monotonic()
         watermarks: list[int | None] = []
         watermark_sequence = -1
         while True:
             now, seconds = time.monotonic(), CHECK_INTERVAL_SECONDS
             if reader.replica.state.sequence == watermark_sequence and self._is_confirmed():
                 seconds = max(
-                    seconds, min(heartbeat_time + HEARTBEAT_SECONDS - now, self._get_fresh_seconds())
+                    seconds, min(self._heartbeat_time + HEARTBEAT_SECONDS - now, self._get_fresh_seconds())
                 )
                 self._confirmation_time = now + seconds - CHECK_INTERVAL_SECONDS
             await reader.replica.wait_for_change(seconds)
@@ -144,9 +150,7 @@ class LiveFeed:
                 watermarks = [state.get_watermark(definition) for definition in state.definitions]
             if self._is_confirmed():
                 self._confirmation_time = now
-            if now - heartbeat_time >= HEARTBEAT_SECONDS - CHECK_INTERVAL_SECONDS:
-                heartbeat_time = now
-                self.heartbeat_count += 1
+            self._count_heartbeat(now)
             confirmed_block = state.confirmation.confirmed_block if state.confirmation else None
             summary = (
                 watermarks,
