@@ -6,7 +6,8 @@
 
 **Fix.** All builds below the head take a slot of a `FairQueue`, of which a key gets half, and reads of the same block share one. The node's lock for large builds has a turnstile, so a busy process can't take it again ahead of another.
 
-A review also noted that a paused engine held a view's head. Each exchange of a plan or a small build now has 10 s, which doubles when it expires, and one of a large build has 600 s.
+A review also noted that a paused engine held a view's head. One that neither answers nor uses CPU time for 10 s is now replaced.
+The first version had a timeout that doubled when it expired. Any other view's success reset it, so a third tester's (a model's) costly view was never built.
 
 | The testers' scripts | Before, by the testers | Now |
 |---|---|---|
@@ -16,4 +17,4 @@ A review also noted that a paused engine held a view's head. Each exchange of a 
 
 **Cost.** One key computes one filtered read at a time, not two.
 
-**Tests.** `tests/query/views/test_build_fairness.py`, and `test_engine_that_does_not_answer_is_replaced`.
+**Tests.** `tests/query/views/test_build_fairness.py`, and `test_paused_engine_is_replaced`.

@@ -14,9 +14,8 @@ from chainfill.api.view_reads import ViewReader
 from chainfill.metastore.manifest import RequireTimestamps
 from chainfill.query.errors import IncompleteRangeError, UnavailableError
 from chainfill.query.snapshots import ChainReader, RangeRequest
-from chainfill.query.views import maintained_view
+from chainfill.query.views import engine_client, maintained_view
 from chainfill.query.views.chain_views import ChainViews
-from chainfill.query.views.engine_client import EngineTimeoutError
 from chainfill.storage.cache.disk import measure_directory
 from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.query.sql.local_engine import use_local_fragments
@@ -148,20 +147,10 @@ async def test_cached_response_does_not_keep_the_block_at_which_its_request_wait
     assert await cache.find_body(server.reader, "/target") is None
 
 
-async def test_engine_that_does_not_answer_is_replaced(server, monkeypatch):
-    engine, open_connection = server.views._engine, server.views._engine.open_connection
-
-    @contextlib.asynccontextmanager
-    async def open_paused_connection():
-        engine.open_connection = open_connection
-        yield SimpleNamespace(send_frame=AsyncMock(), receive_frame=asyncio.Event().wait)
-
+async def test_engine_that_works_is_awaited_beyond_the_timeout(server, monkeypatch):
+    monkeypatch.setattr(engine_client, "SILENCE_SECONDS", 0)
     await server.chain.save_blocks(5)
-    engine.open_connection, engine._silence_seconds = open_paused_connection, 0.01
 
-    with pytest.raises(EngineTimeoutError):
-        await server.read_block()
-    engine._silence_seconds = 120
     assert await server.read_block() == 39
 
 

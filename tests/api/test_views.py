@@ -2,11 +2,15 @@
 
 import errno
 import json
+import os
+import signal
 
 import pytest
 
 from chainfill.metastore import manifest as records
 from chainfill.metastore.stored_config import apply_config
+from chainfill.query.sql.sandbox.connection import SandboxConnection
+from chainfill.query.views import engine_client
 from chainfill.query.views.layers import LayerWriter
 from chainfill.query.views.placement import place_views
 from tests.api.deployment import CONFIG_KEY
@@ -190,3 +194,25 @@ async def test_full_disk_is_named_as_the_cause(deployment, leader, monkeypatch):
     error = await server.get_error("views/trades", 503, to_block=100, timeout=TIMEOUT)
 
     assert "cannot be stored: No space left on device" in error["message"]
+
+
+@pytest.mark.slow
+async def test_paused_engine_is_replaced(deployment, leader, monkeypatch):
+    server = await start_view_server(deployment, leader, TRADES)
+    await list_rows(server, to_block=100)
+    initialize, paused_pids = SandboxConnection.__init__, []
+
+    def pause_first_engine(connection, reader, writer, pid):
+        initialize(connection, reader, writer, pid)
+        if not paused_pids:
+            paused_pids.append(pid)
+            os.kill(pid, signal.SIGSTOP)
+
+    monkeypatch.setattr(engine_client, "SILENCE_SECONDS", 1.0)
+    monkeypatch.setattr(SandboxConnection, "__init__", pause_first_engine)
+    try:
+        error = await server.get_error("views/trades", 503, to_block=50, timeout=TIMEOUT)
+        assert "engine has not answered" in error["message"]
+        assert await list_rows(server, to_block=50) == list_expected_rows(leader, 50)
+    finally:
+        os.kill(paused_pids[0], signal.SIGKILL)

@@ -41,6 +41,9 @@ class ThreadConnection:
         else:
             self._answers.put_nowait(b"".join(parts))
 
+    def has_worked(self):
+        return True
+
     async def receive_frame(self):
         return await self._requests.get()
 

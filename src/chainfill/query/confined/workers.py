@@ -31,13 +31,15 @@ from chainfill.query.sql.engine.queries import run_query
 from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory, import_seccomp
 from chainfill.query.sql.sandbox.launcher import SandboxOptions
 from chainfill.query.views.engine.layer_builder import answer_request, decode_request
-from chainfill.query.views.messages import VIEW_TIMEOUT_SECONDS, EngineCall, LayerRequest
+from chainfill.query.views.messages import EngineCall, LayerRequest
 
 QUERY_NICENESS = 10
 BULK_NICENESS = 19
 """Lookups and indexing get the CPU first, then short queries."""
 TIMEOUT_MARGIN_SECONDS = 10
 """The client enforces the time limit. If it is paused, the process ends itself this much later."""
+VIEW_TIMEOUT_SECONDS = 600
+"""For a stretch in which a view's engine neither reads nor returns rows."""
 
 Value = TypeVar("Value")
 

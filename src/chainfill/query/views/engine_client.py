@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing
 from typing import TypeVar
@@ -29,7 +28,6 @@ from chainfill.query.views.layers import Layer, LayerWriter
 from chainfill.query.views.messages import (
     MAX_FILTERED_BUILDS,
     MAX_RECENT_BUILDS,
-    VIEW_TIMEOUT_SECONDS,
     EngineCall,
     LayerRequest,
     LayerResult,
@@ -45,9 +43,10 @@ from chainfill.runtime.fairness.accounts import run_in_thread
 from chainfill.runtime.fairness.fair_queue import FairQueue
 
 PRIORITY_CPU_SECONDS = 1.0
-MIN_SILENCE_SECONDS = 10.0
-"""An engine that does not answer for this long in a plan or a small build is replaced. The timeout doubles
-when it expires, and then follows the duration of the requests."""
+SILENCE_SECONDS = 10.0
+"""An engine that neither answers nor works for this long is replaced. It ends itself after too much work."""
+ACCEPT_SECONDS = 30.0
+"""For an engine to take a build. A plan waits longer, since the first one makes their parent load DuckDB."""
 MAX_CONCURRENT_SCANS = 6
 MAX_SMALL_BUILD_EVENTS = 100_000
 MAX_INLINE_KEYS = 32
@@ -76,7 +75,6 @@ class EngineClient:
         self.filtered_builds = FairQueue(MAX_FILTERED_BUILDS, limits.timeout_seconds)
         self.recent_builds = FairQueue(MAX_RECENT_BUILDS, limits.timeout_seconds)
         self.history_builds = FairQueue(1, limits.timeout_seconds)
-        self._silence_seconds = MIN_SILENCE_SECONDS
         self._connect = connect
         self._limits = limits
         self._readers = readers
@@ -154,25 +152,17 @@ class EngineClient:
         request: PlanRequest | LayerRequest,
         answer_call: Callable[[EngineCall], Awaitable[Sequence[Buffer]]] | None,
     ) -> ViewPlan | LayerResult:
-        is_large = isinstance(request, LayerRequest) and not request.is_small
-        seconds = VIEW_TIMEOUT_SECONDS if is_large else self._silence_seconds
-        start_time = time.monotonic()
         async with AsyncExitStack() as stack:
-            # A plan may be the first request, for which the engines' parent loads DuckDB.
-            connection = await self._wait_for_engine(
-                stack.enter_async_context(self.open_connection()),
-                START_TIMEOUT_SECONDS if isinstance(request, PlanRequest) else seconds,
-            )
+            seconds = START_TIMEOUT_SECONDS if isinstance(request, PlanRequest) else ACCEPT_SECONDS
+            connection = await _wait_for_engine(stack.enter_async_context(self.open_connection()), seconds)
             frame: Sequence[Buffer] = [msgspec.msgpack.encode(request)]
             while True:
-                await self._wait_for_engine(connection.send_frame(*frame), seconds)
-                reply = await self._wait_for_engine(connection.receive_frame(), seconds)
+                await _wait_for_engine(connection.send_frame(*frame), SILENCE_SECONDS, connection)
+                reply = await _wait_for_engine(connection.receive_frame(), SILENCE_SECONDS, connection)
                 match message := _message_decoder.decode(reply):
                     case LayerResult(output_error=str(output_error)):
                         raise OutputError(output_error)
                     case ViewPlan() | LayerResult():
-                        if not is_large:
-                            self._silence_seconds = MIN_SILENCE_SECONDS + 2 * (time.monotonic() - start_time)
                         return message
                     case messages.Failure():
                         raise InvalidRequestError(message.message)
@@ -183,13 +173,29 @@ class EngineClient:
                     await stack.aclose()  # Within the connection's context, it would pass for the engine's.
                     raise
 
-    async def _wait_for_engine(self, step: Awaitable[Result], seconds: float) -> Result:
-        try:
-            async with asyncio.timeout(seconds):
-                return await step
-        except TimeoutError:
-            self._silence_seconds = min(2 * seconds, VIEW_TIMEOUT_SECONDS)
-            raise EngineTimeoutError(f"The view's engine has not answered for {seconds:g} seconds.") from None
+
+async def _wait_for_engine(
+    step: Awaitable[Result], seconds: float, connection: SandboxConnection | None = None
+) -> Result:
+    """Raise `EngineTimeoutError` after `seconds` in which the process of `connection` has not worked."""
+    timer: asyncio.TimerHandle
+
+    def check_engine() -> None:
+        nonlocal timer
+        if connection is not None and connection.has_worked():
+            timer = loop.call_later(seconds, check_engine)
+        else:
+            timeout.reschedule(loop.time())
+
+    loop = asyncio.get_running_loop()
+    timer = loop.call_later(seconds, check_engine)
+    try:
+        async with asyncio.timeout(None) as timeout:
+            return await step
+    except TimeoutError:
+        raise EngineTimeoutError(f"The view's engine has not answered for {seconds:g} seconds.") from None
+    finally:
+        timer.cancel()
 
 
 def _limit_blocks(scan: messages.Scan, first_block: int) -> messages.Scan:

@@ -17,8 +17,6 @@ MAX_FILTERED_BUILDS = 2
 """Per API process: those that compute only the groups of one request."""
 MAX_RECENT_BUILDS = 2
 """Per API process: the small ones for a block below the head. A client gets one of each kind at a time."""
-VIEW_TIMEOUT_SECONDS = 600
-"""For a stretch in which a view's engine neither reads nor returns rows."""
 KEY_COLUMN = "_chainfill_key"
 """Bytes that sort as the grouping columns do. See `keys`."""
 ROW_COLUMN = "_chainfill_row"

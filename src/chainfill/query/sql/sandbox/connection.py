@@ -32,6 +32,7 @@ class SandboxConnection:
         if SANDBOX_MODULE not in self._process.cmdline():
             raise ConnectionError(f"pid {pid} is not a confined process")
         self._start_cpu_seconds = self._charged_cpu_seconds = sum(self._process.cpu_times()[:2])
+        self._checked_cpu_seconds = self._start_cpu_seconds
         self.has_exceeded_memory = False
 
     async def send_frame(self, *parts: Buffer) -> None:
@@ -44,6 +45,19 @@ class SandboxConnection:
         cpu_seconds = sum(self._process.cpu_times()[:2])
         charge_cpu(cpu_seconds - self._charged_cpu_seconds)
         self._charged_cpu_seconds = cpu_seconds
+
+    def has_worked(self) -> bool:
+        """Tell whether the process has used CPU time since the last call, or waits for a core or a disk."""
+        with suppress(psutil.Error):
+            previous_seconds, self._checked_cpu_seconds = (
+                self._checked_cpu_seconds,
+                sum(self._process.cpu_times()[:2]),
+            )
+            return self._checked_cpu_seconds > previous_seconds or any(
+                psutil.Process(thread.id).status() in (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
+                for thread in self._process.threads()
+            )
+        return True  # A thread has just ended. If the process has, its connection is closed.
 
     async def monitor_process(self, limits: Limits, priority_cpu_seconds: float) -> None:
         with suppress(psutil.Error):
