@@ -1,5 +1,7 @@
 """A backfill, its recheck and its repairs keep their pace beside a fault, and regain it once that ends."""
 
+import itertools
+
 from tests.scenarios.chain import Chain, Scattered
 from tests.scenarios.faults import (
     GETH_PRUNED,
@@ -41,6 +43,14 @@ def omit_across_multiples(step):
     return Omit(lambda log, call: log.block // step > call.block // step, Route.RANGE)
 
 
+def spend_quota(query_count):
+    counter = itertools.count()
+    return After(
+        lambda call: call.route in Route.LOGS and next(counter) >= query_count,
+        Reply(HttpStatus(429), Route.LOGS),
+    )
+
+
 ROWS = [
     *(
         Scenario(
@@ -55,6 +65,18 @@ ROWS = [
         for name, fault in QUERY_FAILURES.items()
         for index, seconds in ((1, 0), (0, 1))
         for faults in [([When(lambda call, seconds=seconds: call.seconds >= seconds, fault)], [])]
+    ),
+    *(
+        Scenario(
+            f"quota_for_logs_is_spent_after_{count}_queries",
+            EXACT,
+            [cap_range(20)],
+            Chain(6_000, own=Scattered(5), other=Scattered(5)),
+            variants=WITH_ROOT,
+            other_endpoints=[Endpoint(cap_range(20), spend_quota(count))],
+            timeout_seconds=70,
+        )
+        for count in (25, 150)
     ),
     Scenario(
         "endpoint_hangs_while_its_responses_are_tested",

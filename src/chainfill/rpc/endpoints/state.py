@@ -99,6 +99,8 @@ class EndpointState:
         self.last_error: str | None = None
         self.last_success_time = -math.inf
         self._omission_time = self._log_success_time = -math.inf
+        self._log_refusal_time = math.inf
+        """Of the first refusal of `eth_getLogs` since its last success."""
         self._failure_count = 0
         self._has_failed_query = self._has_hanging_logs = False
         self._retry_time = -math.inf
@@ -374,7 +376,7 @@ class EndpointState:
         # An endpoint may serve headers and fail every `eth_getLogs` call.
         has_logs = report.query is not None or (report.has_log_call and not report.failed_count)
         if has_logs:
-            self._log_success_time, self._has_hanging_logs = now, False
+            self._log_success_time, self._has_hanging_logs, self._log_refusal_time = now, False, math.inf
         if report.query is not None or not (self._has_failed_query or self._has_hanging_logs):
             self._reset_failures(now)
 
@@ -386,11 +388,16 @@ class EndpointState:
     def _record_failure(self, report: ExchangeReport, grant: Grant, now: float, is_unanswered: bool) -> None:
         # A success during the request shows that the trouble lies with the range, not the endpoint.
         # Polls of the head succeed during any long wait, so there it has to be a success of `eth_getLogs`.
+        is_refused = report.outcome is Outcome.RATE_LIMITED
+        if is_refused and report.has_log_call:
+            self._log_refusal_time = min(self._log_refusal_time, now)
+        # A spent quota may refuse only `eth_getLogs`, whereas a rate limit lets some of them pass.
+        is_unanswered |= is_refused and now - self._log_refusal_time >= MAX_BACKOFF
         is_hanging = is_unanswered and report.has_log_call and self.has_alternative
         if grant.time < (self._log_success_time if is_hanging else self.last_success_time):
             return
         self._has_hanging_logs |= is_hanging
-        if report.outcome is Outcome.RATE_LIMITED and now - self.last_success_time < MAX_BACKOFF:
+        if is_refused and not is_hanging and now - self.last_success_time < MAX_BACKOFF:
             return
         has_never_answered = report.outcome is Outcome.TIMEOUT and self.trust.head_block is None
         is_conclusive = has_never_answered or report.outcome is Outcome.QUOTA_EXCEEDED
