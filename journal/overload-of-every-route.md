@@ -33,6 +33,11 @@ The slowest recovery fell from 6.2 to 3.0 s. **The light keys' p99 misses its ta
 | The lookups of a request share 30 s from its arrival | A batch of 100 calls had 30 s for each. Waits that the client asked for don't count, or a long poll would be refused |
 | Hedges and fallbacks after a delay share a token bucket: a tenth of the reads, and 20 a second | Shown only by `tests/query/holders/test_hedge_budget.py`, where at most 200 of 1,000 slow reads hedge. A fallback after a failure is free, since nothing else can answer |
 
+## Cost
+
+`benchmarks/lookup_cost.py --scale 0.002 --holders 6 --faults`, one run each with its own seed: a lookup takes the API process 0.55 to 1.16 ms before, and 0.57 to 1.26 ms now.
+With a paused holder no lookup is refused, and the p99 is 12 ms before and 33 ms now, against 17 and 23 ms without the fault.
+
 ## What stands in the way
 
 At 10,000 refusals a second the API process fills its core, and answers 200 to 700 lookups a second instead of 2,000. A light request waits for a loop iteration that holds dozens of refusals and a batch of time slices.

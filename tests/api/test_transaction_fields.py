@@ -302,8 +302,9 @@ async def test_sql_at_latest_waits_for_one_block_while_the_frontier_trails(
     wait_counts, wait_for_timestamps = [], ChainReader.wait_for_timestamps
     monkeypatch.setattr(ChainReader, "wait_for_timestamps", advance_chain)
     await save_transactions(leader, 60, 69)
-    await leader.mine_blocks(1)
-    await server.wait_for_status(watermark=111)
+    await leader.mine_blocks(3)  # Block 112 has no swap.
+    await save_transactions(leader, 111, 112)
+    await server.wait_for_status(watermark=113)
     # An export sends its first rows before the scan reaches the last block.
     query = "SELECT block_number, transaction_gas_used FROM Pool_Swap, range(2000)"
     if output_format == "json":
@@ -315,7 +316,7 @@ async def test_sql_at_latest_waits_for_one_block_while_the_frontier_trails(
         content = await response.read()
 
     if output_format == "json":
-        assert json.loads(content)["rows"][0][0] == 111
+        assert json.loads(content)["rows"][0][0] == 113
     else:
-        assert content.count(b"\n") == 1 + 2000 * len(leader.list_events(0, 111, ["Pool"]))
+        assert content.count(b"\n") == 1 + 2000 * len(leader.list_events(0, 113, ["Pool"]))
     assert len(wait_counts) == 1
