@@ -23,6 +23,8 @@ So the two suspects were level, and all followers of the log rose by 40 bytes a 
 **Cause.** A bare replica beside the real cluster had one allocation that grew with its calls. Each call to etcd is an HTTP/2 stream, and `h2` remembers the last 65,536 closed ones of a connection. That is 11.5 MB, which an idle process fills in hours.
 It now remembers 2,048. They only tell a late frame of a reset stream from a protocol error, which costs a new connection.
 
+With that fix and `--blocks 130000`, the standby coordinators and idle API processes grew by at most 0.4 MiB in the second half, and the API process with the reads by 3.6 MiB. One worker still took 4 MiB steps, from 237 to 249 MiB, below the 269 MiB at which a busy one is level.
+
 ## A block's cost
 
 Each step of a derived timeline counted its inline pages, and the search for merges visited all pages every 2 s. The count is now kept as an upper bound and repeated only at its limit, and the search starts 256 pages below the lowest new one.

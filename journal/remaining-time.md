@@ -65,15 +65,15 @@ An independent tester (a model) found the estimate 3 to 6 times too short at 10 
 | A memory of the percentage | If a sample shows that it was too high, it rises at half the pace until the estimate has reached it. Only a loss of saved work lowers it |
 
 **Wrong guess.** That memory first kept the earliest estimate, which knew only the sparse start of the chain: 31% after 15 s of 570. While a fifth of the chain has no sample, the density is now taken to grow linearly.
-Once the fetch has ended, the recheck's pace says nothing, because the follower takes most of a limited rate: that ETA was up to three times too long. The recheck's calls are now priced as during the fetch, and the follower's time is added. In virtual time at 10 calls a second, 80 to 96% of a short run's readings are then within a factor of 2 (40 to 90% before). The table below predates that change.
+Once the fetch has ended, the recheck's pace says nothing, because the follower takes most of a limited rate: that ETA was up to three times too long. The recheck's calls are now priced as during the fetch, and the follower's time is added. That helps short runs, and not long ones. Only the rows of 10 calls a second below have that change.
 
 Real processes on a loaded machine, by `python -m benchmarks.progress_accuracy`, with the `demo` profile at a scale of 0.3. The share is of the readings after the first fifth:
 
 | Calls a second | Result cap | Seeds | Seconds | ETAs within a factor of 2 | Median over the truth |
 |---|---|---|---|---|---|
-| 10 | 1,000 | 21, 22 | 585, 545 | 85%, 84% | 0.68, 0.73 |
+| 10 | 1,000 | 21, 22 | 578, 578 | 71%, 89% | 0.68, 0.60 |
 | 25 | 1,000 | 21, 22 | 182, 189 | 100%, 97% | 0.94, 0.84 |
-| 10 | 10,000 | 23, 24 | 101, 108 | 66%, 99% | 0.81, 1.01 |
+| 10 | 10,000 | 23 to 26 | 102 to 113 | 93 to 100% | 0.80 to 1.12 |
 | 5 | 10,000 | 23, 24 | 392, 399 | 10%, 44% | 0.36, 0.48 |
 | No limit, at a scale of 5 | 10,000 | 25 | 85 | 95% | 1.36 |
 
