@@ -63,5 +63,6 @@ The planted bug fetches one saved record again, after the restart or at the `app
 | The row `honest_endpoint_is_added_later`, without a root | **Weaker**: it allows a withdrawn read, for the same reason | |
 | The false root of `test_assurance.py`; the trailing node of `test_returning_branch.py` | **Weaker**, for the same reason, after they had failed. They now assert the refusal, and then remove or heal the faulty endpoint | |
 | `test_child_of_a_replaced_segment_is_found_for_a_returning_source` | **Weaker**, after it had failed: `apply --wait` now exits with 1 during the 90 s until a segment counts as lost, so the test polls the status. It checks the same events | |
+| The silent engine of views, the trailing frontier of transaction fields, the default level after pruning | As strict or stricter, by reading. The engine is now a paused process instead of a mock | |
 | `test_handover_policy.py` | A handover needs 11 probes instead of 3, which ends those by chance | |
 | `test_repair_ends_although_no_leader_lasts_for_a_whole_fetch` | Changed by the reviewer, so not reviewed. It kills the leader only for queries with an address, and only until the repair is committed. Since a repair fetches only its range, each leader's probe read that block too, and its hedges killed every leader within 0.5 s | |
