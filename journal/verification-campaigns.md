@@ -192,3 +192,23 @@ Fresh seeds at 45476cf6: `--head` from 7202000, 60 right of 60; `--head --no-roo
 
 **Receipts that trail.** `--head` 7202051 was right, but took 650,000 calls. Its node had no `eth_getBlockReceipts`, and lacked most receipts of 100 new blocks for 6 s. Each missing one was requested three times or more in a row.
 Now about 8 are requested again, and the others only once one of those has come. A block of 200 transactions takes under 250 calls instead of 596 (`test_receipts_that_a_node_has_yet_to_index_are_not_all_requested_again`).
+
+## The stalls of the backfill
+
+In virtual time, on 3 cores of a loaded machine.
+
+| Code | Options | Seeds | Result |
+|---|---|---|---|
+| a4eafeac | | From 7100000, stopped after more than 300 | 3 wrongly stalled: [7100026 and 7100303](bug-recheck-filter-lacks-stored-logs.md), and [7100193](bug-pruned-backend-ends-limit-search.md). Each was right in one run after its fix |
+| b1409b61 | | 7200000, 200 runs | 173 right, 25 rightly stalled, 2 wrongly stalled. No wrong read |
+| 11fb0255 | `--rare --no-root` | 7300000, 24 runs | 10 right, 10 rightly repaired, 3 rightly stalled, 1 wrongly stalled |
+
+| Seed | What is known |
+|---|---|
+| 7200078 | Half of the calls reach a pruned backend with partial answers. It advances too slowly, with 429,000 calls, has a `stall_reason`, and is exact once that ends |
+| 7200156 | The only endpoint begins to prune every call's old blocks. The stall has a reason, and ends with the fault |
+| 7300006 | The chain is live, but the block check stays at block 0 after a workaround of single blocks, also without the faults. a4eafeac does the same. Not traced |
+| 7200178 | It took 3,000 calls in one run of each version, and 296,000 or over 70 s in the others. Not traced |
+| 647224607 | At a4eafeac it made 550,000 calls for single receipts in 30 s. Not run again |
+
+The rows `every_query_lacks_half*` and `queries_have_the_system_logs*` were reported to stall at some seeds. At a4eafeac, all 96 runs of seeds 2 to 9 were exact.
