@@ -28,7 +28,7 @@
 Two faults that were settled by a guess now stall the chain until an operator removes the faulty endpoint: a false log far beyond its block, and without a root an omission of a block's last log from the receipts too.
 The rows `second_endpoint_rare_logs_also_in_receipts`, `honest_endpoint_is_added_later`, `faulty_endpoint_is_added_later` and `honest_endpoint_fails_for_8_seconds_at_the_omitted_last_log` therefore allow a stall without a root.
 Each has a twin whose receipts skip an index, and which must be exact.
-A faulty endpoint with a root of its own makes no root decide, so `test_proof_against_a_false_root_yields_to_a_second_endpoint` now removes that endpoint after the refusal.
+A faulty endpoint with a root of its own makes no root decide, so `test_second_endpoint_disputes_a_proof_against_a_false_root` now removes that endpoint after the refusal.
 A refused block is settled again at least every 20 s, instead of 60.
 
 **What remains.** A false log of an unlisted transaction that directly follows the header's is served. So is, without a root, any false log beside an honest endpoint without receipts.

@@ -71,7 +71,7 @@ def test_honest_second_endpoint_makes_the_store_exact_within_two_minutes(testbed
     assert_matches_ground_truth(indexer, chain)
 
 
-def test_proof_against_a_false_root_yields_to_a_second_endpoint(testbed):
+def test_second_endpoint_disputes_a_proof_against_a_false_root(testbed):
     """The faulty endpoint's root and bloom fit its incomplete receipts, under the right block hash.
 
     Where it omits a block's last log, the other endpoint may as well have added one. That block is refused.
