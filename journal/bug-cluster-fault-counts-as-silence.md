@@ -9,6 +9,6 @@ Blocks whose segment could not be read also passed for blocks that the endpoint 
 **Fix.** Silence needs evidence about the endpoint: a task has failed on it, or it is unhealthy or lacks the blocks. An error of the storage, or a lost worker, starts the 20 s again.
 No time counts without a worker, or while no endpoint is healthy.
 
-**Limit.** If only the workers lose their network, while the finished endpoint has no task, the failures still look like the other endpoint's.
+**Limit.** If only the workers lose their network, while the finished endpoint has no task, the failures still look like the other endpoint's. A strict expected failure shows it: after 30 s, 86,000 blocks count as rechecked without that endpoint.
 
 **Tests.** `tests/coordinator/test_recheck_silence.py`.

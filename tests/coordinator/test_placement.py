@@ -10,6 +10,7 @@ from chainfill.coordinator.leadership.account_shares import apply_account_rates,
 from chainfill.coordinator.leadership.placement import ChainGroup, Placement
 from chainfill.metastore.coordinators import LeaderTable, Member, MemberStatus
 from chainfill.model.config import parse_config
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 ROUND_SECONDS = 0.25
 
@@ -57,6 +58,22 @@ def test_chains_are_spread_and_then_stay(chain_count, expected_counts):
     cluster = start_cluster(chain_count)
     assert cluster.count_chains() == expected_counts
     assert not cluster.run_rounds(100, round_seconds=1)
+
+
+@mark_known_issue("The first member takes all chains, and each later one takes its share")
+def test_chains_keep_their_first_leader_while_the_members_start():
+    cluster = Cluster("abc", 12)
+    later_members = [cluster.members.pop(name) for name in "bc"]
+    cluster.run_rounds(1)
+    first_assignments = cluster.table.chains
+    for member in later_members:
+        cluster.members[member.name] = member
+        cluster.run_rounds(1)
+    cluster.run_rounds(17)
+    assert cluster.count_chains() == [4, 4, 4]
+
+    moved_count = sum(item != cluster.table.chains[key] for key, item in first_assignments.items())
+    check_expected(not moved_count, f"{moved_count} of 12 chains have changed their leader")
 
 
 def test_only_the_chains_of_a_silent_member_move_and_return_after_a_delay():

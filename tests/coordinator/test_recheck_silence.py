@@ -3,6 +3,7 @@
 import pytest
 
 from tests.coordinator.test_verification_planner import DEAD, FAST, LAST_BLOCK, World
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 STORAGE_ERROR = "object a: no storage node answers"
 
@@ -51,6 +52,18 @@ def test_time_without_workers_is_no_silence(world):
 def test_outage_of_all_endpoints_is_no_silence(world):
     world.speeds, world.unhealthy_indexes = [DEAD, DEAD], {0, 1}
     assert_awaited(world, 120)
+
+
+@mark_known_issue("The finished endpoint has no task that could fail too")
+def test_outage_of_the_workers_network_is_no_silence(world):
+    """The leader's polls succeed, so both endpoints stay healthy."""
+    assert {lease.task.endpoint_index for lease in world.planner.leases.values()} == {1}
+    world.speeds = [DEAD, DEAD]
+
+    world.run_for(30)
+
+    block_count = world.rechecked_block + 1 - world.compared_counts[1]
+    check_expected(block_count <= 0, f"{block_count} blocks count as rechecked without endpoint 1")
 
 
 def test_blocks_of_an_unreadable_segment_stay_awaited(world):

@@ -32,6 +32,7 @@ from chainfill.worker.tasks.verification.runner import VerificationRunner
 from tests.harness.known_issues import check_expected
 from tests.promises.derived import DERIVED_CONFIG, add_derived_config
 from tests.scenarios.__main__ import seed_generators
+from tests.scenarios.deployment import run_repair
 
 
 class Deployment:
@@ -96,6 +97,35 @@ def check_hanging_recheck_has_a_reason(directory):
 
 def check_hanging_follower_has_a_reason(directory):
     check_hang(directory, Linker, "fetch_block_headers", "waits for the leader's read of new blocks")
+
+
+def check_known_issue_hanging_repair_below_the_watermark_has_a_reason(directory):
+    deployment = Deployment(directory, scale=0.01, chain__block_time=12)
+    assert deployment.wait_for_state("live", 60)["finalized_block"] > 100
+    is_released = delay_method(TaskRunner, "run")
+    repair = asyncio.get_event_loop().create_task(run_repair(deployment.indexer.data_directory, 100, "sim"))
+
+    statuses = deployment.read_statuses(120)
+
+    assert not repair.done(), repair
+    is_released.set()
+    deployment.read_statuses(60, lambda _: repair.done())
+    repair.result()
+    check_expected(any(status["stall_reason"] for status in statuses), "no stall_reason after 120 s")
+
+
+def check_known_issue_eta_is_at_least_half_of_the_remaining_time_at_5_calls_a_second(directory):
+    deployment = Deployment(directory, "demo", 0.03, provider__requests_per_second=5)
+
+    statuses = deployment.read_statuses(3_600, lambda item: item["state"] == "live")
+
+    assert statuses[-1]["state"] == "live", statuses[-1]
+    # The index is the remaining time in seconds. The first fifth of the run is left out.
+    etas = [status["estimated_seconds_left"] for status in reversed(statuses[len(statuses) // 5 :])]
+    short_count = sum(eta is not None and eta < seconds / 2 for seconds, eta in enumerate(etas))
+    stalled_count = sum(status["state"] == "stalled" for status in statuses)
+    message = f"{short_count} ETAs are too short, and {stalled_count} statuses are stalled"
+    check_expected(not (short_count or stalled_count), message)
 
 
 def check_unreachable_segment_is_not_blamed_on_an_endpoint(directory):
@@ -205,14 +235,20 @@ def check_derived_data_of_new_blocks_leave_calls_for_the_recheck(directory):
     assert any("rate limit is used up" in (status["derived_stall_reason"] or "") for status in statuses)
 
 
-def check_rate_limit_is_learned_from_the_text_of_refused_calls(directory):
+def start_table_under_rate_limit(directory, requests_per_second, learning_seconds):
+    """Only the text of a refusal names the limit. The counters are reset after `learning_seconds`."""
     text = {"rate": {"status": 200, "code": -32_000, "message": "too many requests, slow down"}}
     settings = {"provider__dialect": "unknown", "provider__error_texts": text, "chain__block_time": 12}
     deployment = Deployment(directory, scale=1, edit_config=add_table("pool_states"), **settings)
     deployment.wait_for_state("live", 30)
-    deployment.chain.post("provider", requests_per_second=50)
-    deployment.read_statuses(20)
+    deployment.chain.post("provider", requests_per_second=requests_per_second)
+    deployment.read_statuses(learning_seconds)
     deployment.chain.post("counters/reset")
+    return deployment
+
+
+def check_rate_limit_is_learned_from_the_text_of_refused_calls(directory):
+    deployment = start_table_under_rate_limit(directory, 50, learning_seconds=20)
 
     statuses = deployment.read_statuses(60)
 
@@ -220,6 +256,18 @@ def check_rate_limit_is_learned_from_the_text_of_refused_calls(directory):
     assert counters["refusals_by_reason"].get("rate", 0) < 0.15 * counters["calls"], counters
     assert statuses[0]["call_frontier"] < statuses[-1]["call_frontier"] < statuses[-1]["watermark"]
     assert not any(status["derived_stall_reason"] for status in statuses)
+
+
+def check_known_issue_few_calls_are_refused_beside_a_table_at_2_calls_a_second(directory):
+    deployment = start_table_under_rate_limit(directory, 2, learning_seconds=60)
+
+    statuses = deployment.read_statuses(120)
+
+    counters = deployment.chain.get("counters")
+    assert counters["calls_by_method"]["eth_call"], counters
+    assert statuses[-1]["call_frontier"] < statuses[-1]["watermark"]
+    refused_count, call_count = counters["refusals_by_reason"].get("rate", 0), counters["calls"]
+    check_expected(refused_count < 0.15 * call_count, f"{refused_count} of {call_count} calls are refused")
 
 
 def run_case(name):

@@ -3,6 +3,7 @@
 import pytest
 
 from chainfill.rpc.endpoints.rate_limiter import RateLimiter
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.rpc.rate_model import FixedWindow, TokenBucket, run_clients
 
 SECONDS = 120
@@ -70,6 +71,18 @@ def test_leaves_a_limit_that_was_lifted(rate, timeout, start):
     provider.rate = provider.capacity = 10 * rate
     result = run_clients(limiter, provider, timeout, start=start)
     assert result.refused_count and limiter.estimated_limit > 2 * rate
+
+
+@mark_known_issue("A learned limit is tested only every few hundred calls")
+def test_leaves_a_lifted_limit_of_2_calls_a_second_within_110_seconds():
+    limiter, provider = RateLimiter(), TokenBucket(2)
+    run_clients(limiter, provider, 200)
+    assert limiter.estimated_limit == pytest.approx(2, rel=0.1)
+    provider.rate = provider.capacity = 20
+
+    run_clients(limiter, provider, 110, start=200)
+
+    check_expected(limiter.rate > 4, f"the rate is {limiter.rate:.1f} calls a second under a limit of 20")
 
 
 def test_retry_after_pauses_head_calls_too():

@@ -8,7 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from chainfill.model.config.model import ApiConfig
 from chainfill.query.readers.task_connection import TaskConnection
+from chainfill.query.sql.messages import MAX_CONCURRENT_QUERIES
 from chainfill.runtime.fairness import accounts, cpu_scheduler, fair_queue, transfer_pacer
 from chainfill.runtime.fairness.accounts import Account, Ticket
 from chainfill.runtime.fairness.backlog import (
@@ -21,6 +23,8 @@ from chainfill.runtime.fairness.backlog import (
 from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS, CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
+from tests.coordinator.head_harness import VirtualLoop, close_loops
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 HEAVY, LIGHT = Ticket("heavy", 16.0), Ticket("light", 0.0)
 
@@ -312,3 +316,27 @@ async def test_streams_that_connect_together_are_not_ranked_behind_a_heavier_cli
     await asyncio.gather(*streams, scheduler.run(Account("lookups", 0.01), record_start("lookup")))
 
     assert order[-1] == "lookup"
+
+
+@mark_known_issue("The queue takes a burst of one second, and refuses only what would wait 15 s")
+def test_admitted_sql_query_waits_under_5_seconds(monkeypatch):
+    """One key sends 100 queries a second, of 0.2 s each, to a queue with the parameters of `SqlService`."""
+
+    async def run_query(arrival_seconds):
+        await asyncio.sleep(arrival_seconds)
+        start_time = loop.time()
+        with contextlib.suppress(OverloadedError):
+            async with queue.acquire(HEAVY):
+                delays.append(loop.time() - start_time)
+                await asyncio.sleep(0.2)
+
+    loop, delays = VirtualLoop(), []
+    queue = FairQueue(MAX_CONCURRENT_QUERIES, ApiConfig().sql_timeout_seconds)
+    monkeypatch.setattr(fair_queue, "time", SimpleNamespace(monotonic=loop.time))
+    try:
+        loop.run_until_complete(asyncio.gather(*(loop.create_task(run_query(n / 100)) for n in range(500))))
+    finally:
+        close_loops()
+
+    assert 40 < len(delays) < 500
+    check_expected(max(delays) < 5, f"an admitted query has waited {max(delays):.1f} s")

@@ -104,8 +104,8 @@ async def run_deployment(config_path, data_directory, port, worker_count=1):
     await supervisor._run_deployment(options, plan_deployment)
 
 
-async def run_repair(data_directory, last_block):
+async def run_repair(data_directory, last_block, chain_name="test"):
     """`chainfill repair` from block 0. Raises `ChainfillError` where the command exits with 1."""
     location = read_store_locations(data_directory).metadata
     async with await open_metadata_store(location, must_exist=True) as store:
-        await _repair_range(store, "test", 0, last_block)
+        await _repair_range(store, chain_name, 0, last_block)
