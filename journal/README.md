@@ -6,6 +6,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 ## Proofs and verification
 
 - [Hidden caps that begin during a backfill](caps-that-begin-late.md)
+- [A log that one endpoint serves and another lacks](disputed-logs.md)
 - [A chain's profile](chain-profiles.md)
 - [Proving a range complete](completeness-witnesses.md)
 - [Comparing a new endpoint's ranges with another endpoint](cross-check.md)
@@ -96,6 +97,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 ## Leaders and metadata
 
+- [One rate across leaders and probes](rate-across-leaders.md)
 - [Work follows demand](work-follows-demand.md)
 - [The start and the leader at full size](start-and-leader-at-full-size.md)
 - [A leader for each chain](a-leader-for-each-chain.md)
@@ -179,7 +181,8 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 ## Tests and figures
 
 - [An independent test of shared children, shard indexes, wide pages and prefetched permits](independent-test-of-the-redesigns.md)
-- [Tests that had been loosened](loosened-tests.md)
+- [Tests that had been loosened](loosened-tests.md), and [those of 0.2.0](tests-loosened-in-0-2-0.md)
+- [Two scripts whose set-up began to fail](set-ups-that-fail-more-often.md)
 - [Faults that repeat identically, in the campaign](persistent-fault-campaign.md)
 - [The promise checker](promise-checker.md)
 - [Figures of release 0.1.0](release-figures.md)

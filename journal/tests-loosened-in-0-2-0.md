@@ -4,7 +4,7 @@ An independent review (a model) listed the tests of 0.2.0 that were weakened aft
 
 | Test | Weakness | Now |
 |---|---|---|
-| The final run of the promise checker | After a failed audit it got 300 calls a second instead of 30, and one sound endpoint instead of two faulty ones | Repeated as it was at a4eafeac, with seed 24088: no violation in 85,217 answers, 55 faults with the sink's, and 93 reorgs. Only 36% of the head probes outside faults were answered |
+| The final run of the promise checker | After a failed audit it got 300 calls a second instead of 30, and one sound endpoint instead of two faulty ones | Repeated as it was at a4eafeac, with seed 24088: no violation in 85,217 answers, 55 faults with the sink's, and 93 reorgs. Only 36% of the head probes outside faults were answered. Again at 82d71e86: none in 94,420 answers, and 50% |
 | The scenario table | 43 rows passed although a read was wrong | At the default level, each row is exact, refused or a strict expected failure. Those that are exact on three seeds must stay so. At `"fetched"` a wrong read is that level's documented limit |
 | The campaign's verdict | It compared events only at the end | It checks the reads of the whole run |
 | Expected failures | Seven were not strict, and one did not run | All are strict, and run |
@@ -62,7 +62,7 @@ The planted bug fetches one saved record again, after the restart or at the `app
 | Three rows, and five cases of `test_settlement.py`, in which an endpoint omits a log from its receipts too, without a root | **Weaker**: from exact to refused beside an honest endpoint. That is the price of [refusing false logs](disputed-logs.md) | |
 | The row `honest_endpoint_is_added_later`, without a root | **Weaker**: it allows a withdrawn read, for the same reason | |
 | The false root of `test_assurance.py`; the trailing node of `test_returning_branch.py` | **Weaker**, for the same reason, after they had failed. They now assert the refusal, and then remove or heal the faulty endpoint | |
-| `test_child_of_a_replaced_segment_is_found_for_a_returning_source` | **Weaker**, after it had failed: `apply --wait` now exits with 1 during the 90 s until a segment counts as lost, so the test polls the status. It checks the same events | |
 | The silent engine of views, the trailing frontier of transaction fields, the default level after pruning | As strict or stricter, by reading. The engine is now a paused process instead of a mock | |
+| `test_child_of_a_replaced_segment_is_found_for_a_returning_source` | It had dropped `apply --wait`, which gave up after 30 s. The command now waits 120 s, and the test is restored | |
 | `test_handover_policy.py` | A handover needs 11 probes instead of 3, which ends those by chance | |
-| `test_repair_ends_although_no_leader_lasts_for_a_whole_fetch` | Changed by the reviewer, so not reviewed. It kills the leader only for queries with an address, and only until the repair is committed. Since a repair fetches only its range, each leader's probe read that block too, and its hedges killed every leader within 0.5 s | |
+| `test_repair_ends_although_no_leader_lasts_for_a_whole_fetch` | Changed by the reviewer, and read by another model: each fetch of the repair still loses its leader. It kills the leader only for queries with an address, and only until the repair is committed. Since a repair fetches only its range, each leader's probe read that block too, and its hedges killed every leader within 0.5 s | |

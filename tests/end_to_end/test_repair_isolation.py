@@ -155,12 +155,7 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
     indexer.start()
     wait_until(lambda: read_events(indexer, timeout=0), "the replacement", timeout=90)
 
-    # `--wait` gives up after 30 s of a stall, and a segment counts as lost only after 90 s.
-    previous_version = indexer.api.get_status()["config_version"]
-    apply_config(testbed, indexer, config + CHILD_SOURCE)
-    indexer.wait_for_status(
-        lambda status: status["config_version"] != previous_version, "the activation", timeout=180
-    )
+    apply_config(testbed, indexer, config + CHILD_SOURCE, "--wait")
 
     events = wait_until(lambda: read_events(indexer, timeout=0), "an answer", timeout=90)
     assert events == list_expected_events(FACTORY)
