@@ -9,10 +9,10 @@
 
 The code showed three more: the recheck's correction of a wrong block waits for the same children; so does a record of the head; and a lost record stays if its only source in use starts above it or ends below it.
 
-**Fix.** A record is repaired if a definition needs one of its blocks, and is otherwise dropped once it is lost (`metastore/needed_blocks.py`). The tracker and the precondition of `Prune` share that rule.
+**Fix.** A record is repaired if a definition needs one of its blocks (`metastore/needed_blocks.py`). The tracker and the precondition of `Prune` share that rule.
 
 - While a record across `end_block` waits for children, the workers backfill through its last block. A record of the head has row counts by block, and is cut at `end_block` instead.
-- A dropped record is published as a change. If it had children, the sources that depend on them are repaired before a higher `end_block` serves them.
+- A cut record is published as a change. If it had children, the sources that depend on them are repaired before a higher `end_block` serves them.
 
 | Option | Why not |
 |---|---|
@@ -20,7 +20,9 @@ The code showed three more: the recheck's correction of a wrong block waits for 
 | Replace a lost record only through `end_block` | Its row count for that part is unknown, so the check against a provider that returns fewer events would be lost |
 | Always discover through the end of such records | A merged record of a sparse chain spans millions of blocks |
 
-**Cost.** A backup fails for the 90 s until the object counts as lost. So does `/children` in a process that has not loaded a lost object of children. No new format. Both scripts pass: the repair took 3 s, and the backup succeeded after 96 s.
-In a cluster, replication reported a lost segment by itself, and it left the catalog within 102 s. After the loss of events and children, a raised `end_block` gave the exact chain.
+No new format. The repair of the first script takes 3 s.
+
+**Undone: dropping a lost record that no config needs.** It made the backup succeed after 96 s. But an independent tester (a model) took the volume away for 110 s, and 14,039 saved events above `end_block` were gone when it returned.
+A loss is worse than a failing backup, so the second symptom is open again. A fix needs an operator's command, or a backup that leaves such objects out.
 
 **Tests.** `tests/coordinator/test_unneeded_blocks.py`.

@@ -31,5 +31,9 @@ Each has a twin whose receipts skip an index, and which must be exact.
 A faulty endpoint with a root of its own makes no root decide, so `test_second_endpoint_disputes_a_proof_against_a_false_root` now removes that endpoint after the refusal.
 A refused block is settled again at least every 20 s, instead of 60.
 
+**A regression, found by an independent tester (a model).** Beside a node that serves old headers without transactions, an archive node's proven logs counted as unlisted, and the chain stalled for good.
+The settlement took the header of the last endpoint. It now takes the shortest list that is not empty, and the rule for unlisted logs leaves out proven ones.
+Two honest endpoints still stall if only one serves a log of a block's second system transaction, and cannot show the first: it has no log, or the provider refuses queries without an address.
+
 **What remains.** A false log of an unlisted transaction that directly follows the header's is served. So is, without a root, any false log beside an honest endpoint without receipts.
 The rows `false_logs/*_is_served_beside_an_honest_endpoint` are their expected failures.

@@ -11,8 +11,9 @@ from chainfill.model.chain_profile import ChainProfile
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.verification.blocks import build_verified_block
-from chainfill.verification.settlement import Reading, Undecided, settle_block
+from chainfill.verification.settlement import Reading, Undecided, select_headers, settle_block
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.model.logs.builders import Log, build_batch
 from tests.verification.receipts import Block, parse_block
 
@@ -216,3 +217,25 @@ def test_receipt_outside_the_root_removes_no_log_before_the_profile_is_shared():
     assert receipts.verdict == PROVEN and len(receipts.logs) == len(stored) - 1
     readings = [Reading(0, stored), *list_readings(0, BlockRoutes(receipts.header, None, None, receipts))]
     assert settle_block(stored, readings, receipts.header, False).logs == stored
+
+
+@pytest.mark.parametrize(
+    "transaction_count", [0, None, 3], ids=["pruned body", "unknown", "system transaction"]
+)
+def test_header_does_not_depend_on_the_order_of_the_endpoints(transaction_count):
+    other = msgspec.structs.replace(HEADER, transaction_count=transaction_count)
+    assert select_headers([HEADER, other]) == select_headers([other, HEADER]) == {HEADER.hash: HEADER}
+
+
+def test_proven_logs_are_settled_beside_a_header_without_transactions():
+    header = msgspec.structs.replace(HEADER, transaction_count=0, transaction_checksums=b"")
+    logs = build_batch([A, B])
+    readings = [Reading(0, logs), Reading(0, logs, PROVEN), Reading(1, build_batch([]))]
+    assert len(settle_block(logs, readings, header, False).logs) == 2
+
+
+@mark_known_issue("journal/disputed-logs.md")
+def test_log_of_a_second_system_transaction_is_kept_although_the_first_has_no_log():
+    logs, ordinary = build_batch([A, replace(SYSTEM, transaction_index=3)]), build_batch([A])
+    readings = [Reading(0, logs), Reading(0, ordinary, PROVEN), Reading(1, ordinary)]
+    check_expected(not isinstance(settle_block(logs, readings, HEADER, False), Undecided), "it is refused")

@@ -1,8 +1,7 @@
 """Which saved blocks the definitions need. No I/O and no clock.
 
 A lowered `end_block` leaves records above it and across it, and a record can cover blocks that only a
-removed source needed. A record is repaired if some of its blocks are needed, and dropped if it is lost
-and none are.
+removed source needed. A record is repaired if some of its blocks are needed.
 """
 
 from chainfill.metastore.chain_state import ChainState

@@ -629,11 +629,11 @@ def _delete_unneeded_rows(state: ChainState, prune: Prune) -> list[Mutation]:
 
 def _drop_unneeded_blocks(state: ChainState, record: ManifestEntry) -> list[Mutation]:
     """A config that needs the blocks again fetches them, and nothing compares the rows with these."""
-    mutations: list[Mutation] = [RemoveRecords((record.id,))]
-    first_block = record.first_block
-    if (number := find_last_needed_block(state, record)) is not None:
-        mutations.append(AddRecord(record.clip_blocks(BlockId(number, state.get_block_hash(number) or b""))))
-        first_block = number + 1
+    number = find_last_needed_block(state, record)
+    assert number is not None
+    clipped = record.clip_blocks(BlockId(number, state.get_block_hash(number) or b""))
+    first_block = number + 1
+    mutations: list[Mutation] = [RemoveRecords((record.id,)), AddRecord(clipped)]
     sources = frozenset(key for key in record.sources if key and record.count_source_rows(key))
     if not sources:
         return mutations

@@ -14,6 +14,7 @@
    also shows the transactions before it. No header commits to a system transaction, so nothing refutes one.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from functools import reduce
 from itertools import combinations
@@ -68,6 +69,15 @@ class Undecided(NamedTuple):
     """Set if there are two versions of the block, of which the stored one may well be the wrong one."""
 
 
+def select_headers(headers: Iterable[BlockHeader]) -> dict[bytes, BlockHeader]:
+    """Return one for each hash: that with the fewest transactions, since some nodes add system transactions.
+
+    A node that has pruned the block's body lists none.
+    """
+    ranked = sorted(headers, key=lambda item: item.transaction_count or math.inf, reverse=True)
+    return {header.hash: header for header in ranked}
+
+
 def settle_block(
     stored: LogBatch, readings: Sequence[Reading], header: BlockHeader | None, has_logs_outside_root: bool
 ) -> Settled | Undecided:
@@ -90,7 +100,8 @@ def settle_block(
         )
     if proven is None and header and not has_logs_outside_root and _has_disputed_log(logs, readings, header):
         return Undecided(DISPUTED_LOG_REASON, endpoint_count)
-    if header and readings and _has_unexplained_log(logs, readings, header):
+    unproven = logs if proven is None else subtract_shown_logs(logs, proven)
+    if header and readings and _has_unexplained_log(unproven, readings, header):
         return Undecided(UNLISTED_LOG_REASON, endpoint_count)
     if proven is None and have_same_logs(logs, stored) and _is_refuted(stored, readings):
         return Undecided("no endpoint serves receipts that reproduce its receiptsRoot")

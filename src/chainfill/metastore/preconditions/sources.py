@@ -55,7 +55,9 @@ def check_prune(state: ChainState, prune: Prune) -> Rejection | None:
         if (record := state.records.get(record_id)) is None:
             return Rejection(f"record {record_id} no longer exists")
         number = find_last_needed_block(state, record)
-        if number is not None and (number == record.last_block or not record.has_block_counts):
+        if number is None:
+            return Rejection(f"record {record_id} has no needed block at which it could be cut")
+        if number == record.last_block or not record.has_block_counts:
             return Rejection(f"the active or the pending config needs block {number} of record {record_id}")
     return None
 

@@ -11,7 +11,7 @@ Rules:
 - A creation shows in several records, which are replaced one by one. So once a request finds a changed one,
   it includes them all, and from that block on the watermark stays below the blocks that it has yet to fetch.
 - An operator's request is abandoned if it needs blocks that every endpoint has pruned.
-- A record is repaired if a definition needs some of its blocks. Otherwise it is dropped once it is lost.
+- A record is repaired if a definition needs some of its blocks. Otherwise it stays: its object may return.
 - A new leader continues a request from its `RepairProgress`.
 """
 
@@ -260,16 +260,7 @@ class RepairTracker:
         first_block = min((first for _, first, _ in ranges), default=MAX_BLOCK)
         if request.object_key is None:
             return self._build_prunes(fingerprints, first_block)
-        record_ids = tuple(
-            record.id
-            for record in self._state.records.values()
-            if _has_object(record, request.object_key)
-            and not unused.issuperset(filter(None, record.sources))
-            and find_last_needed_block(self._state, record) is None
-        )
-        last_block = max((last for _, _, last in ranges), default=MAX_BLOCK)
-        prune = Prune(fingerprints, first_block, last_block, record_ids=record_ids)
-        return [prune] if fingerprints or record_ids else []
+        return [Prune(fingerprints, first_block, max(last for _, _, last in ranges))] if ranges else []
 
     def decide_prunes(self, first_block: int, last_block: int) -> list[Prune]:
         """Return the operation that drops the removed sources of blocks whose saved rows were wrong.

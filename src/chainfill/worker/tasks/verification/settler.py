@@ -39,6 +39,7 @@ from chainfill.verification.settlement import (
     Reading,
     Settled,
     Undecided,
+    select_headers,
     settle_block,
     subtract_shown_logs,
 )
@@ -287,7 +288,7 @@ class BlockSettler:
         self, number: int, stored: LogBatch, routes: Mapping[int, BlockRoutes]
     ) -> BlockHeader | None:
         """If the endpoints differ, parent hashes decide, or else the hash of the `stored` rows."""
-        headers = {item.header.hash: item.header for item in routes.values() if item.header}
+        headers = select_headers(item.header for item in routes.values() if item.header)
         if len(headers) < 2:
             return next(iter(headers.values()), None)
         clients = [
