@@ -201,7 +201,7 @@ def check_active_config_catches_up_with_its_table_beside_the_backfill_of_an_appl
 
 
 def check_known_issue_active_config_catches_up_after_a_long_outage_beside_an_apply(directory):
-    with mock.patch.object(follower, "MAX_LAG_LIMIT", 32):
+    with mock.patch.multiple(follower, MAX_LAG_LIMIT=32, PENDING_LAG_LIMIT=32):
         statuses = read_statuses_after_outage(directory)
     is_at_head = statuses[-1]["head_block"] - statuses[-1]["watermark"] < 32
     assert is_at_head or any(status["stall_reason"] for status in statuses)
