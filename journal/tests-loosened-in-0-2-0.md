@@ -39,7 +39,8 @@ The planted bug fetches one saved record again, after the restart or at the `app
 | Tests | Verdict |
 |---|---|
 | `World` of the verification planner | It defaulted to `"fetched"` without need. Only two tests of the recheck's start delay and one of a change of level still name it |
-| The two long chains of `test_finality.py`; the repair under failovers in `test_operator_commands.py` | Pinned without need. They run at the default level |
+| The repair under failovers in `test_operator_commands.py` | Pinned without need. It runs at the default level |
+| The two long chains of `test_finality.py` | Kept. Their bound of 5,000 calls is for one read: at the default level, a loaded machine made 5,219 |
 | `test_repair_of_pruned_blocks_is_abandoned` | It needed no disabled block check, and has it again |
 | `test_apply.py`, `test_backup.py`, `test_supervisor.py`, `test_source_end_block.py`, `test_saved_source_reads.py`, `test_refetched_rows.py`, `test_portal.py`, the late child of `test_discovery_repair.py` | Kept: each bounds calls or served logs. The portal's recheck would need 60,000 calls |
 | `test_consumers.py`, `test_returning_branch.py`, `status_cases.py`, the unfinalized repair of `test_discovery_repair.py` | Kept: they test what that level promises |

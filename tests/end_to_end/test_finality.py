@@ -4,6 +4,7 @@ import pytest
 from typer.testing import CliRunner
 
 from chainfill.cli.main import app
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.irregular_chain import (
     IrregularChain,
     assert_follows_chain,
@@ -28,8 +29,12 @@ pytestmark = pytest.mark.xdist_group("finality")
 def deployment(module_testbed):
     chains = {name: IrregularChain(3_000, 2_000, finalized_answer=text) for name, text in FAILURES.items()}
     chains["unsupported"] = IrregularChain(finalized_answer=UNSUPPORTED)
-    chains["zero"] = IrregularChain(1_000_000, log_interval=999, finalized_answer=0)
-    chains["stuck"] = IrregularChain(1_000_000, log_interval=999, finalized_answer=300_000)
+    chains["zero"] = IrregularChain(
+        1_000_000, log_interval=999, finalized_answer=0, chain_options=FETCHED_LEVEL
+    )
+    chains["stuck"] = IrregularChain(
+        1_000_000, log_interval=999, finalized_answer=300_000, chain_options=FETCHED_LEVEL
+    )
     chains["ended"] = IrregularChain(50_000, finalized_answer=0, chain_options="end_block = 2000")
     return start_irregular_indexer(module_testbed, chains), chains
 

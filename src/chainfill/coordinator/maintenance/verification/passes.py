@@ -150,7 +150,7 @@ class Pass:
             self.silent_seconds += seconds * counts_silence
             self._has_endpoint_failed |= self.is_unavailable or not is_healthy
 
-    def record_cluster_fault(self, first_block: int, last_block: int) -> None:
+    def record_internal_failure(self, first_block: int, last_block: int) -> None:
         """A task has left these blocks because of its worker or the storage. Earlier evidence still holds."""
         self._retried.remove(first_block, last_block)
         if not self.is_silent:
@@ -188,7 +188,7 @@ class Pass:
     def record_failure(self, first_block: int, last_block: int, reason: str, now: float) -> None:
         """A task has left these blocks. Ever more of them are skipped, as a pruned range needs."""
         if is_storage_error(reason):
-            self.record_cluster_fault(first_block, last_block)
+            self.record_internal_failure(first_block, last_block)
         else:
             self._has_endpoint_failed = True
         if self._failure_count:

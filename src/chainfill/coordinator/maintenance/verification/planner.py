@@ -313,7 +313,7 @@ class VerificationPlanner:
         elif (
             error is None and lease.next_block == task.first_block
         ):  # Its worker is gone, or it was cancelled.
-            own_pass.record_cluster_fault(task.first_block, task.last_block)
+            own_pass.record_internal_failure(task.first_block, task.last_block)
 
     def decide_operations(
         self, lease: VerificationLease, report: VerificationReport
