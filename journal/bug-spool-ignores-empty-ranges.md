@@ -6,4 +6,6 @@
 
 **Fix.** Each queued range counts 256 bytes more.
 
+**Still open.** The tester's script allows 40 MiB in 160 s, and measured 66 and 81 MiB. The fix bounds the growth only at the read-ahead limit, which that run does not reach.
+
 **Test.** `tests/worker/test_spool_memory.py`, which was an expected failure.
