@@ -180,18 +180,38 @@ def test_other_tables_go_on_beside_an_unreadable_table(monitored):
         monitored.check_commits()
 
 
-def test_view_that_fails_after_a_repair_does_not_keep_its_rows(monitored):
-    copy = monitored.copy
+@pytest.mark.parametrize("failure", ["refused", "slow first page", "slow second page"])
+def test_view_does_not_keep_its_rows_during_a_slow_reload_after_a_repair(monitored, failure):
+    def delay_reload(status, body):
+        if status != 200 or proxy.is_released.is_set():
+            return status, body
+        if failure == "refused":
+            return 503, REFUSAL
+        if failure == "slow second page" and (page := json.loads(body))["groups"]:
+            return status, json.dumps(page | {"next_cursor": page["poll_cursor"]}).encode()
+        proxy.is_released.wait(300)
+        return status, body
+
+    def wait_for_blocks(name, expected_blocks):
+        query = f"SELECT block_number FROM main.{name} ORDER BY 1"
+        expected = [{"block_number": number} for number in expected_blocks]
+        wait_until(lambda: copy.run_query(query) == expected, f"{expected_blocks} in {name}", timeout=90)
+
+    copy, proxy = monitored.copy, monitored.proxy
     copy.kill_sinks()
     monitored.chain.add_log(30, build_log(CONTRACT, "Ping()"))
     assert run_repair(monitored.indexer, "main", 30, 30).returncode == 0
     monitored.indexer.wait_for_watermark(monitored.chain.head_block)
-    monitored.proxy.alter_view_response = lambda *response: response if response[0] == 409 else (503, REFUSAL)
-    copy.start_sink(monitored.proxy.url)
+    proxy.alter_view_response = delay_reload
+    copy.start_sink(proxy.url)
 
-    query = "SELECT 1 FROM chainfill.views WHERE view_name = 'first_view' AND watermark IS NULL"
-    wait_until(lambda: copy.run_query(query), "the removal of the void rows", timeout=90)
-    assert copy.run_query("TABLE main.first_view") == []
+    wait_for_blocks("first_view", [])
+    query = "SELECT watermark FROM chainfill.views WHERE view_name = 'first_view'"
+    assert copy.run_query(query) == [{"watermark": None}]
+    monitored.mine_blocks(1)
+    wait_for_blocks("second_view", [30, *range(101, 107)])
+    proxy.is_released.set()
+    wait_for_blocks("first_view", [30, *range(101, 107)])
 
 
 @pytest.mark.xfail(strict=True, reason="Only a running sink can delete rows")

@@ -7,6 +7,7 @@ Rules:
   cursor orders their commits. A view commits only blocks of that cursor's branch, and a cursor of a new
   branch is saved only while no view has an abandoned block.
 - Only a table that can't be written holds back the event tables. A view that can't be read is emptied.
+- Rows that a repair has made void do not wait for a long load, whether of their own view or of another.
 """
 
 import logging
@@ -15,6 +16,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import NoReturn
 
 import psycopg
@@ -150,6 +152,7 @@ class ViewFollower:
         """While the event tables apply a reorg. A transaction of a view that has this block gives way."""
         self._connection: Connection | None = None
         self._connection_lock = threading.Lock()
+        self._load_lock = threading.Lock()
         self._log_times: dict[str, float] = {}
 
     def prepare_update(self, connection: Connection, cursor: str | None, update: ChainUpdate) -> None:
@@ -228,6 +231,20 @@ class ViewFollower:
                 self._connection.close()  # The server may have become a standby.
                 raise
 
+    @contextmanager
+    def _open_table_for_load(self, name: str, branch_epoch: int) -> Iterator[tuple[ViewTable, StoredView]]:
+        """Open a long transaction, one at a time. The wait ends when the chain leaves `branch_epoch`."""
+        while not self._load_lock.acquire(timeout=RETRY_SECONDS):
+            if self._update.branch_epoch != branch_epoch:
+                raise _OtherBranchError
+        try:
+            with open_connection(self._dsn) as connection, detect_lost_connection(connection):
+                table = ViewTable(connection, self._client.chain, name)
+                with table.open_transaction() as stored:
+                    yield table, stored
+        finally:
+            self._load_lock.release()
+
     def _apply_update(self, name: str, update: ChainUpdate) -> None:
         if name not in update.views:
             with self._open_table(name) as (table, _):
@@ -251,7 +268,8 @@ class ViewFollower:
     def _copy_view(self, name: str, to_block: int, finalized_block: int, may_reload: bool) -> None:
         """The server may take long to compute a first page, so that is fetched between two transactions."""
         first_pages: dict[tuple[str | None, int], ViewUpdate | ApiRequestError] = {}
-        next_cursor = None
+        next_cursor, branch_epoch = None, self._update.branch_epoch
+        open_table = partial(self._open_table, name)
 
         def fetch_page(name: str, request: ViewUpdateRequest) -> ViewUpdate:
             nonlocal next_cursor
@@ -271,7 +289,7 @@ class ViewFollower:
 
         while True:
             try:
-                with self._open_table(name) as (table, stored):
+                with open_table() as (table, stored):
                     if not may_reload and finalized_block > (stored.watermark or 0) + MAX_APPENDED_BLOCKS:
                         raise _ReloadError
                     copy = _ViewCopy(self._client, table, stored, finalized_block, fetch_page)
@@ -279,14 +297,22 @@ class ViewFollower:
                     return
             except _MissingPageError as missing:
                 request = missing.request
+            is_void = _is_repair(first_pages.get((stored.cursor, max(to_block, stored.watermark or 0))))
+            timeout = ROLLBACK_TIMEOUT_SECONDS if is_void else None
             try:
-                first_pages[request.cursor, request.to_block] = self._client.fetch_view_update(name, request)
+                page = self._client.fetch_view_update(name, request, timeout)
             except ApiRequestError as error:
                 if error.code != "reorg":
-                    if _is_repair(first_pages.get((stored.cursor, max(to_block, stored.watermark or 0)))):
+                    if is_void:
                         self._clear_view(name, stored)
                     raise
                 first_pages[request.cursor, request.to_block] = error
+                continue
+            first_pages[request.cursor, request.to_block] = page
+            if may_reload and page.next_cursor is not None:
+                if is_void:
+                    self._clear_view(name, stored)
+                open_table = partial(self._open_table_for_load, name, branch_epoch)
 
     def _clear_view(self, name: str, void_view: StoredView) -> None:
         with self._open_table(name) as (table, stored):
