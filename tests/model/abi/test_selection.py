@@ -81,6 +81,18 @@ def test_equality_applies_to_every_other_type():
     assert select_rows(event, logs, "ok", "eq", "false") == [1, 3]
 
 
+def test_string_with_invalid_utf8_equals_its_rendered_text():
+    event, random = parse_signature("E(string note)"), Random(1)
+    pieces = [b"a", b"\xff", b"\xe2\x82", b"\xac", b"\xf0\x9f", b"\xed\xa0\x80", "\ufffd".encode()]
+    values = [b"".join(random.choices(pieces, k=random.randrange(4))) for _ in range(200)]
+    logs = [encode_log(parse_signature("E(bytes note)"), [value]) for value in values]
+    logs = [replace(log, topics=(event.topic0,)) for log in logs]
+    texts = [value.decode(errors="replace") for value in values]
+    for text in sorted(set(texts)):
+        expected = [row for row, other in enumerate(texts) if other == text]
+        assert select_rows(event, logs, "note", "eq", text) == expected
+
+
 @pytest.mark.parametrize(
     ("declaration", "comparison", "text", "message"),
     [

@@ -17,6 +17,7 @@ from chainfill.model.abi.decoder import (
     create_workspace,
     decode_batch_row,
     decode_rows,
+    measure_character,
     row_workspace,
 )
 from chainfill.model.abi.model import Event
@@ -32,6 +33,8 @@ _OPERATORS: tuple[Operator, ...] = ("eq", "gte", "lte")
 _TEST_HEADER = struct.Struct("4q")
 """An event's index, the step of an argument or -1, the operator, and the size of the operands that follow."""
 _TEST_HEADER_SIZE = _TEST_HEADER.size
+_REPLACEMENT = "\ufffd".encode()
+_REPLACEMENT_SIZE, _REPLACEMENT_VALUE = len(_REPLACEMENT), int.from_bytes(_REPLACEMENT)
 
 
 class ArgumentTest(NamedTuple):
@@ -90,13 +93,34 @@ def _compare_bytes(left: Address, right: Address, size: int) -> int:
     return 0
 
 
+@subroutine
+def _is_rendered_as(value: Address, value_stop: Address, text: Address, text_stop: Address) -> bool:
+    """Compare a stored string with valid UTF-8. Its invalid bytes count as U+FFFD, as in a response."""
+    while value < value_stop:
+        size = measure_character(value, value_stop)
+        text_size = size if size > 0 else _REPLACEMENT_SIZE
+        if text + text_size > text_stop:
+            return False
+        if size > 0:
+            is_equal = _compare_bytes(value, text, size) == 0
+        else:
+            is_equal = load8(text) << 16 | load8(text + 1) << 8 | load8(text + 2) == _REPLACEMENT_VALUE
+        if not is_equal:
+            return False
+        value, text = value + abs(size), text + text_size
+    return text == text_stop
+
+
 @inline_subroutine
 def _test_value(steps: Integers, step: int, word: Address, data: Address, test: Address) -> bool:
     kind, operator = steps[step, layout.KIND], load64(test + 16)
     operand, stop = test + _TEST_HEADER_SIZE + 8, test + _TEST_HEADER_SIZE + load64(test + 24)
     while operand <= stop:
         size = load64(operand - 8)
-        if kind > layout.HEX:
+        if kind == layout.STRING:
+            value = data + load64(word)
+            order = 0 if _is_rendered_as(value, value + load64(word + 8), operand, operand + size) else 1
+        elif kind > layout.HEX:
             order = 1 if size != load64(word + 8) else _compare_bytes(data + load64(word), operand, size)
         elif kind == layout.HEX:
             start = steps[step, layout.VALUE_START]
