@@ -6,6 +6,7 @@ import aiohttp
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
+from chainfill.api import shared_memory
 from chainfill.api.auth import keys
 from chainfill.api.auth.access import AccessControl, QuotaTable
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
@@ -88,6 +89,37 @@ async def test_quota_is_per_key_and_shared_by_the_processes_of_a_node(deployment
         assert (response.status, (await response.json())["error"]["code"]) == (429, "rate_limited")
         assert 1 < int(response.headers["Retry-After"]) <= 100
     await second_server.get("", headers=build_headers(fast_token))
+
+
+async def test_processes_share_a_quota_after_the_cache_is_deleted(deployment):
+    async def get_status_code(server, token):
+        async with server.request("", headers=build_headers(token)) as response:
+            return response.status
+
+    tokens = [await keys.create_key(deployment.store, name, 0.001, 1) for name in ("before", "after")]
+    old_server, directory = await deployment.start_server(), deployment.directory / "cache/api/node0"
+    assert await get_status_code(old_server, tokens[0]) == 200
+
+    directory.rename(deployment.directory / "deleted")
+    new_server = await deployment.start_server()
+    await asyncio.sleep(2 * shared_memory.CHECK_INTERVAL_SECONDS)  # The servers run in this event loop.
+
+    assert await get_status_code(new_server, tokens[0]) == 429
+    assert [await get_status_code(server, tokens[1]) for server in (new_server, old_server)] == [200, 429]
+
+
+def test_table_is_shared_once_its_file_can_be_created(tmp_path):
+    (tmp_path / "cache").touch()
+    table = shared_memory.SharedTable(tmp_path / "cache/table", 2)
+    table.values[0] = 1.0
+    table.remap_file()
+    (tmp_path / "cache").unlink()
+    other_table = shared_memory.SharedTable(tmp_path / "cache/table", 2)
+    other_table.values[1] = 2.0
+
+    table.remap_file()
+
+    assert list(table.values) == list(other_table.values) == [1.0, 2.0]
 
 
 def test_quota_admits_a_burst_and_then_the_rate(tmp_path):

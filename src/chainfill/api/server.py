@@ -172,6 +172,8 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 tasks.create_task(_publish_metrics(context))
                 tasks.create_task(context.progress.run())
                 ledger = context.admission.ledger
+                tasks.create_task(ledger.loads.run())
+                tasks.create_task(context.access.quotas.arrival_times.run())
                 tasks.create_task(run_usage_saver(store, ledger, context.access, context.shared_directory))
                 await is_loaded.wait()
                 tasks.create_task(context.delete_removed_views())

@@ -6,7 +6,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from chainfill.api.auth.access import CLIENT_SLOT_COUNT, Client
-from chainfill.api.shared_memory import map_shared_file
+from chainfill.api.shared_memory import SharedTable
 from chainfill.runtime.fairness.accounts import LOAD_WINDOW_SECONDS, Account, compute_cost
 
 REJECTION_SECONDS = 0.0005
@@ -20,24 +20,28 @@ class Ledger:
     """All processes map the loads. Updates take no lock, and a lost one is that of a single step."""
 
     def __init__(self, directory: Path) -> None:
-        values = map_shared_file(directory / "loads", 16 * CLIENT_SLOT_COUNT).cast("d")
-        self._loads, self._update_times = values[0::2], values[1::2]
+        self.loads = SharedTable(directory / "loads", 2 * CLIENT_SLOT_COUNT)
+        """For each slot, the load and the time of its update."""
         self.counters: defaultdict[int, list[float]] = defaultdict(lambda: [0] * COUNTER_COUNT)
         """By slot, the usage that neither the node's file nor the metadata store has yet."""
 
     def get_load(self, slot: int, now: float) -> float:
+        values = self.loads.values
         # The update time is in the future after the clock was set back.
-        load = self._loads[slot] * math.exp(-abs(now - self._update_times[slot]) / LOAD_WINDOW_SECONDS)
+        load = values[2 * slot] * math.exp(-abs(now - values[2 * slot + 1]) / LOAD_WINDOW_SECONDS)
         return load if 0 <= load < math.inf else 0.0  # Such a value of a damaged file would never decay.
+
+    def _add_load(self, slot: int, cost: float, now: float) -> float:
+        values, load = self.loads.values, self.get_load(slot, now) + cost / LOAD_WINDOW_SECONDS
+        values[2 * slot], values[2 * slot + 1] = load, now
+        return load
 
     def add_cost(self, slot: int, cpu_seconds: float, byte_count: int, now: float) -> float:
         """Return the new load."""
-        load = self.get_load(slot, now) + compute_cost(cpu_seconds, byte_count) / LOAD_WINDOW_SECONDS
-        self._loads[slot], self._update_times[slot] = load, now
         counters = self.counters[slot]
         counters[CPU_SECONDS] += cpu_seconds
         counters[BYTES] += byte_count
-        return load
+        return self._add_load(slot, compute_cost(cpu_seconds, byte_count), now)
 
     def count_request(self, slot: int) -> None:
         self.counters[slot][REQUESTS] += 1
@@ -45,9 +49,7 @@ class Ledger:
     def count_rejection(self, slot: int) -> None:
         """It adds to the load, so that a client which keeps asking stays behind those that do not."""
         self.counters[slot][REJECTIONS] += 1
-        now = time.time()
-        load = self.get_load(slot, now) + REJECTION_SECONDS / LOAD_WINDOW_SECONDS
-        self._loads[slot], self._update_times[slot] = load, now
+        self._add_load(slot, REJECTION_SECONDS, time.time())
 
 
 class LedgerAccount(Account):

@@ -19,7 +19,7 @@ from aiohttp import web
 from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token
 from chainfill.api.auth.revocations import synchronize_revocations
 from chainfill.api.responses import LARGE_RESPONSE_BYTES, RateLimitedError, UnauthorizedError
-from chainfill.api.shared_memory import map_shared_file
+from chainfill.api.shared_memory import SharedTable
 from chainfill.metastore.key_leases import READ_LEASE_SECONDS
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ApiConfig
@@ -94,12 +94,12 @@ class QuotaTable:
     """
 
     def __init__(self, path: Path) -> None:
-        self._arrival_times = map_shared_file(path, 8 * KEY_SLOT_COUNT).cast("d")
+        self.arrival_times = SharedTable(path, KEY_SLOT_COUNT)
 
     def _get_delay(self, key: ApiKey, now: float) -> float:
         """Return the seconds of quota that `key` would owe after one more request."""
         interval = 1 / key.requests_per_second
-        delay = self._arrival_times[key.id % KEY_SLOT_COUNT] - now
+        delay = self.arrival_times.values[key.id % KEY_SLOT_COUNT] - now
         # A delay beyond the burst is from before the clock was set back.
         return interval + (delay if 0 < delay < max(BURST_SECONDS, interval) + 1 else 0.0)
 
@@ -115,7 +115,7 @@ class QuotaTable:
     def charge(self, key: ApiKey, now: float) -> None:
         if (error := self.find_error(key, now)) is not None:
             raise error
-        self._arrival_times[key.id % KEY_SLOT_COUNT] = now + self._get_delay(key, now)
+        self.arrival_times.values[key.id % KEY_SLOT_COUNT] = now + self._get_delay(key, now)
 
 
 class OpenRequest:
@@ -203,7 +203,7 @@ class AccessControl:
         self._config = config
         self._is_loopback = is_loopback(settings.bind_host)
         self._local_digest = hash_token(settings.local_api_key) if settings.local_api_key else None
-        self._quotas = QuotaTable(quota_path)
+        self.quotas = QuotaTable(quota_path)
         self._clients: dict[bytes, Client] = {}
         """Of the keys that are not revoked, by digest."""
         self.key_count = 0
@@ -297,10 +297,10 @@ class AccessControl:
 
     def charge(self, client: Client) -> None:
         if client.key is not None:
-            self._quotas.charge(client.key, time.time())
+            self.quotas.charge(client.key, time.time())
 
     def find_quota_error(self, client: Client) -> RateLimitedError | None:
-        return None if client.key is None else self._quotas.find_error(client.key, time.time())
+        return None if client.key is None else self.quotas.find_error(client.key, time.time())
 
     def allows_origin(self, origin: str) -> bool:
         origins = self._config.cors_origins
