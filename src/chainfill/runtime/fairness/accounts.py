@@ -7,7 +7,7 @@ exponential moving average. Every queue serves the lowest load first and rejects
 import asyncio
 import time
 import types
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator, Iterable
 from contextvars import ContextVar
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -88,7 +88,15 @@ def start_next_message() -> None:
 
 
 @types.coroutine
-def _time_steps(coroutine: Coroutine[Any, Any, Result]) -> Generator[Any, None, Result]:
+def time_steps(
+    coroutine: Coroutine[Any, Any, Result],
+    record_step: Callable[[float], None],
+    wait_for_slice: Callable[[], Iterable[Any]] = tuple,
+) -> Generator[Any, None, Result]:
+    """Run `coroutine`, and pass the CPU seconds of each step to `record_step`.
+
+    The result of `wait_for_slice` is awaited before each further step, unless that throws an exception.
+    """
     error: BaseException | None = None
     while True:
         start_time = time.thread_time()
@@ -98,9 +106,10 @@ def _time_steps(coroutine: Coroutine[Any, Any, Result]) -> Generator[Any, None, 
             return stop.value  # type: ignore[no-any-return]
         finally:
             error = None
-            charge_cpu(time.thread_time() - start_time)
+            record_step(time.thread_time() - start_time)
         try:
             yield awaited
+            yield from wait_for_slice()
         except (Exception, asyncio.CancelledError) as raised:
             error = raised
 
@@ -109,7 +118,7 @@ def create_charged_task(coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[
     """Start a subtask whose steps are charged to the current request. `CpuScheduler` does not time those."""
 
     async def run_timed() -> Result:
-        return await _time_steps(coroutine)
+        return await time_steps(coroutine, charge_cpu)
 
     task = asyncio.create_task(run_timed())
     task.add_done_callback(lambda _: coroutine.close())  # It may be cancelled before its first step.

@@ -7,12 +7,11 @@ and a request that has used its time slice waits in a backlog for the next.
 
 import asyncio
 import time
-import types
 from collections import Counter
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, NamedTuple, TypeVar
 
-from chainfill.runtime.fairness.accounts import LOAD_WINDOW_SECONDS, Account, current_account
+from chainfill.runtime.fairness.accounts import LOAD_WINDOW_SECONDS, Account, current_account, time_steps
 from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import decrement_count
@@ -111,33 +110,25 @@ class CpuScheduler:
             coroutine.close()
             current_account.reset(token)
 
-    @types.coroutine
-    def _run_steps(
-        self, account: Account, coroutine: Coroutine[Any, Any, Result]
-    ) -> Generator[Any, None, Result]:
+    def _run_steps(self, account: Account, coroutine: Coroutine[Any, Any, Result]) -> Awaitable[Result]:
         used_seconds = 0.0
-        error: BaseException | None = None
-        while True:
-            start_time = time.thread_time()
-            try:
-                awaited = coroutine.send(None) if error is None else coroutine.throw(error)
-            except StopIteration as stop:
-                return stop.value  # type: ignore[no-any-return]
-            finally:
-                error = None
-                seconds = time.thread_time() - start_time
-                account.charge(seconds)
-                self._idle_count = 0
-                self._slice_seconds += seconds
-                self._unscheduled_seconds += seconds if used_seconds else 0.0
+
+        def record_step(seconds: float) -> None:
+            nonlocal used_seconds
+            account.charge(seconds)
+            self._idle_count = 0
+            self._slice_seconds += seconds
+            self._unscheduled_seconds += seconds if used_seconds else 0.0
             used_seconds += seconds
-            try:
-                yield awaited
-                if used_seconds >= TIME_SLICE_SECONDS and account.total_cpu_seconds >= SHORT_REQUEST_SECONDS:
-                    used_seconds = 0.0
-                    yield from self._request_slice(account, can_reject=False)
-            except (Exception, asyncio.CancelledError) as raised:
-                error = raised
+
+        def wait_for_slice() -> Iterable[Any]:
+            nonlocal used_seconds
+            if used_seconds < TIME_SLICE_SECONDS or account.total_cpu_seconds < SHORT_REQUEST_SECONDS:
+                return ()
+            used_seconds = 0.0
+            return self._request_slice(account, can_reject=False)
+
+        return time_steps(coroutine, record_step, wait_for_slice)
 
     def _request_slice(self, account: Account, can_reject: bool) -> asyncio.Future[bool]:
         waiter = _Waiter(account.client, asyncio.get_running_loop().create_future(), can_reject)
