@@ -370,6 +370,20 @@ def test_settings_cannot_be_read(run_query, query):
         run_query(query)
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT B'101'::VARCHAR",
+        "SELECT bit_count(B'101' | b'011') AS set_bit_count, B'101'::INT + 1",
+        "SELECT (B'10' & b)::VARCHAR, count(*) FROM (VALUES (B'11'), (B'10')) t(b) GROUP BY B'10' & b",
+        "SELECT 1 FROM (VALUES (B'11'), (B'10')) t(bits) WHERE bits IN (B'10', B'1')",
+    ],
+)
+def test_bit_string_constant_has_the_value_that_duckdb_gives_it(run_query, query):
+    expected = [list(map(str, row)) for row in duckdb.connect().execute(query).fetchall()]
+    assert [list(map(str, row)) for row in run_query(query)] == expected
+
+
 def test_repeated_names_are_numbered():
     first, second, _ = list_tables(parse_definition(SOURCES))
     assert (first.name, second.name) == ("my_pool_Swap", "my_pool_Swap_2")

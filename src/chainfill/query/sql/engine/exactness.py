@@ -69,6 +69,7 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
     """Make constants and arithmetic exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
     has_changed |= convert_hex_identifiers(parser, statement.tree)
+    has_changed |= _cast_bit_strings(parser, statement.tree)
     # DuckDB evaluates these while it binds the query, so the plan does not show their casts.
     pivots = list_pivots(statement.tree)
     entries = [pivot["entries"] for pivot in pivots]
@@ -158,6 +159,14 @@ def _cast_large_integers(parser: Parser, tree: Node) -> bool:
             replace_node(constant, parser.parse_expression("$1::BIGNUM", digits))
             has_changed = True
     return has_changed
+
+
+def _cast_bit_strings(parser: Parser, tree: Node) -> bool:
+    """Replace B'101' by a cast, since a plan with it has no JSON form. Return whether there is one."""
+    for constant in (constants := find_literals(tree, "BIT")):
+        digits = constant | {"literal": constant["literal"] | {"kind": "STRING"}}
+        replace_node(constant, parser.parse_expression("$1::BIT", digits))
+    return bool(constants)
 
 
 def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:

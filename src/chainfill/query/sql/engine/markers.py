@@ -45,8 +45,8 @@ def list_type_names(expression: Node) -> set[str]:
 def add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
     """Wrap expressions in `MARKER_MACROS`, and return whether there are any.
 
-    `_unfolded` keeps DuckDB from folding constants, which would hide a conversion or make a BIGNUM constant,
-    for which it has no JSON form. `_text` leaves in the plan only the implicit conversions to DOUBLE.
+    `_unfolded` keeps DuckDB from folding constants, which would hide a conversion or make a BIGNUM or BIT
+    constant, which has no JSON form. `_text` leaves in the plan only the implicit conversions to DOUBLE.
     """
     markers = [
         (constant, "_unfolded")
@@ -60,7 +60,7 @@ def add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         if id(node) in pivot_cast_ids and (type_names & TIMESTAMP_TYPES or _is_integer(node["child"])):
             continue
         is_time_cast = type_names & TIMESTAMP_TYPES and (marks_times or may_drop_offset(node))
-        if "BIGNUM" in list_type_ids(node) or is_time_cast:
+        if not {"BIGNUM", "BIT"}.isdisjoint(list_type_ids(node)) or is_time_cast:
             markers.append((node["child"], "_unfolded"))
         elif "DOUBLE" in list_type_ids(node):
             markers.append((node["child"], "_text"))
