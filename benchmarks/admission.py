@@ -27,7 +27,7 @@ from open_loop import encode_request, send_requests
 from serving_lookups import KINDS, LookupGenerator, check_samples, collect_keys
 
 from chainfill.cli.store_access import run_on_store
-from chainfill.testbed.benchmarks import open_benchmark
+from chainfill.testbed.benchmarks import run_seeded_benchmark
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 
@@ -61,12 +61,21 @@ def parse_options():
     return parser.parse_args()
 
 
+def draw_tokens(names, count):
+    """The API keys `names` are Zipf-distributed."""
+    weights = [1 / rank for rank in range(1, len(names) + 1)]
+    return random.choices(list(map(derive_token, names)), weights, k=count)
+
+
 def send_lookups(urls, chain_name, keys, names, rate, seconds, start_time, sample_count):
-    """The API keys `names` are Zipf-distributed. Return the responses, and arguments for `check_sample`."""
-    mix, tokens = LookupGenerator([], keys, secrets.randbits(64)), list(map(derive_token, names))
-    count = min(int(1.2 * rate * seconds) + 1, MAX_DRAWN_LOOKUPS)
-    queries = [mix.draw_query(kind) for kind in random.choices(KINDS, k=count)]
-    tokens = random.choices(tokens, [1 / rank for rank in range(1, len(tokens) + 1)], k=count)
+    tokens = draw_tokens(names, min(int(1.2 * rate * seconds) + 1, MAX_DRAWN_LOOKUPS))
+    return send_lookups_by_token(urls, chain_name, keys, tokens, rate, seconds, start_time, sample_count)
+
+
+def send_lookups_by_token(urls, chain_name, keys, tokens, rate, seconds, start_time, sample_count):
+    """Draw one lookup for each of `tokens`. Return the responses, and arguments for `check_sample`."""
+    mix = LookupGenerator([], keys, secrets.randbits(64))
+    queries = [mix.draw_query(kind) for kind in random.choices(KINDS, k=len(tokens))]
     requests = [
         encode_request(f"/v1/chains/{chain_name}/events?{urlencode(parameters)}", token)
         for (parameters, _), token in zip(queries, tokens, strict=True)
@@ -163,12 +172,5 @@ def run_benchmark(options, stack):
     print(f"{benchmark.checked_count} sampled answers match the ground truth")
 
 
-def main():
-    options = parse_options()
-    with open_benchmark() as stack:
-        print(f"seed {options.seed}")
-        run_benchmark(options, stack)
-
-
 if __name__ == "__main__":
-    main()
+    run_seeded_benchmark(run_benchmark, parse_options())

@@ -34,7 +34,7 @@ from open_loop import send_requests
 from serving_lookups import check_samples, collect_keys
 
 from chainfill.testbed.api_client import ApiClient
-from chainfill.testbed.benchmarks import open_benchmark
+from chainfill.testbed.benchmarks import run_seeded_benchmark
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.simulator import Simulator, SimulatorClient
@@ -384,12 +384,5 @@ def run_benchmark(options, stack):
     benchmark.check_answers()
 
 
-def main():
-    options = parse_options()
-    with open_benchmark() as stack:
-        print(f"seed {options.seed}")
-        run_benchmark(options, stack)
-
-
 if __name__ == "__main__":
-    main()
+    run_seeded_benchmark(run_benchmark, parse_options())

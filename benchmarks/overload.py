@@ -19,13 +19,20 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import numpy as np
-from admission import MIN_ANSWERED_SHARE, OVERLOAD_FACTOR, START_SECONDS, print_responses
+from admission import (
+    MIN_ANSWERED_SHARE,
+    OVERLOAD_FACTOR,
+    START_SECONDS,
+    draw_tokens,
+    print_responses,
+    send_lookups_by_token,
+)
 from api_keys import DEVELOPERS, derive_token, store_keys
 from open_loop import Responses, encode_request, send_requests
 from serving_lookups import KINDS, LookupGenerator, check_samples, collect_keys
 
 from chainfill.cli.store_access import run_on_store
-from chainfill.testbed.benchmarks import open_benchmark
+from chainfill.testbed.benchmarks import run_seeded_benchmark
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 
@@ -86,29 +93,17 @@ def draw_request(kind, chain_name, keys, pools, mix):
 
 
 def send_load(urls, kind, chain_name, keys, pools, key_count, rate, seconds, start_time):
-    """The API keys are Zipf-distributed."""
-    mix, tokens = (
-        LookupGenerator([], keys, secrets.randbits(64)),
-        list(map(derive_token, DEVELOPERS[:key_count])),
-    )
-    count = min(int(2 * rate * seconds), DRAWN_REQUEST_COUNT)
-    requests = []
-    for token in random.choices(tokens, [1 / rank for rank in range(1, key_count + 1)], k=count):
+    mix, requests = LookupGenerator([], keys, secrets.randbits(64)), []
+    for token in draw_tokens(DEVELOPERS[:key_count], min(int(2 * rate * seconds), DRAWN_REQUEST_COUNT)):
         target, body = draw_request(kind, chain_name, keys, pools, mix)
         requests.append(encode_request(target, token, json.dumps(body).encode() if body else b""))
     return send_requests(urls, requests, rate, seconds, start_time, 1)._replace(bodies={})
 
 
 def send_light_lookups(urls, chain_name, keys, seconds, start_time):
-    """Return the responses, and arguments for `check_sample`."""
-    mix, tokens = LookupGenerator([], keys, secrets.randbits(64)), list(map(derive_token, LIGHT_KEYS))
-    queries = [mix.draw_query(kind) for kind in random.choices(KINDS, k=int(2 * len(tokens) * seconds))]
-    requests = [
-        encode_request(f"/v1/chains/{chain_name}/events?{urlencode(parameters)}", random.choice(tokens))
-        for parameters, _ in queries
-    ]
-    responses = send_requests(urls, requests, len(tokens), seconds, start_time, SAMPLE_COUNT)
-    return responses, [(*queries[index], body) for index, body in responses.bodies.items()]
+    rate = len(LIGHT_KEYS)
+    tokens = random.choices(list(map(derive_token, LIGHT_KEYS)), k=int(2 * rate * seconds))
+    return send_lookups_by_token(urls, chain_name, keys, tokens, rate, seconds, start_time, SAMPLE_COUNT)
 
 
 def select_responses(responses, start_seconds, end_seconds):
@@ -188,12 +183,5 @@ def run_benchmark(options, stack):
     print(f"{benchmark.checked_count} sampled answers match the ground truth")
 
 
-def main():
-    options = parse_options()
-    with open_benchmark() as stack:
-        print(f"seed {options.seed}")
-        run_benchmark(options, stack)
-
-
 if __name__ == "__main__":
-    main()
+    run_seeded_benchmark(run_benchmark, parse_options())

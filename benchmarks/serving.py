@@ -30,7 +30,7 @@ from sql_queries import measure_queries
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage.cache.disk import measure_directory
 from chainfill.testbed.api_client import ApiClient
-from chainfill.testbed.benchmarks import open_benchmark
+from chainfill.testbed.benchmarks import run_seeded_benchmark
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.waiting import wait_until
@@ -291,12 +291,5 @@ def run_benchmark(options, stack):
         )
 
 
-def main():
-    options = parse_options()
-    with open_benchmark() as stack:
-        print(f"seed {options.seed}")
-        run_benchmark(options, stack)
-
-
 if __name__ == "__main__":
-    main()
+    run_seeded_benchmark(run_benchmark, parse_options())

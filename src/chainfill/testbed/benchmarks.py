@@ -1,10 +1,11 @@
 """What the benchmark programs do before and after their measurements."""
 
+import argparse
 import contextlib
 import resource
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from chainfill.runtime.errors import ChainfillError
 
@@ -28,3 +29,12 @@ def open_benchmark() -> Iterator[contextlib.ExitStack]:
             yield stack
     except ChainfillError as error:
         sys.exit(f"error: {error}")
+
+
+def run_seeded_benchmark(
+    run_benchmark: Callable[[argparse.Namespace, contextlib.ExitStack], None], options: argparse.Namespace
+) -> None:
+    """Print `options.seed`, and call `run_benchmark` within `open_benchmark`."""
+    with open_benchmark() as stack:
+        print(f"seed {options.seed}")
+        run_benchmark(options, stack)
