@@ -67,3 +67,15 @@ The planted bug fetches one saved record again, after the restart or at the `app
 | `test_child_of_a_replaced_segment_is_found_for_a_returning_source` | It had dropped `apply --wait`, which gave up after 30 s. The command now waits 120 s, and the test is restored | |
 | `test_handover_policy.py` | A handover needs 11 probes instead of 3, which ends those by chance | |
 | `test_repair_ends_although_no_leader_lasts_for_a_whole_fetch` | Changed by the reviewer, and read by another model: each fetch of the repair still loses its leader. It kills the leader only for queries with an address, and only until the repair is committed. Since a repair fetches only its range, each leader's probe read that block too, and its hedges killed every leader within 0.5 s | |
+
+## A second reader (a model) of the edits after that review
+
+| Edit | Verdict | Now |
+|---|---|---|
+| The two long chains of `test_finality.py` were pinned to `"fetched"` | **Weaker**: nothing tested a stuck tag at the default level | Both levels run. The bound is 5,000 calls for each read. The default level makes about 2,000, and more on a slow machine |
+| `test_deep_reorg_evidence.py` read block 2,000 instead of 2,975 while the only node syncs again | **Weaker**, and can't be restored: those blocks are refused by design, and a strict expected failure has the old assertion | It reads block 2,468, which is 512 below the finalized one. Block 2,472 is refused, although that node still has it |
+| The health assertion of `execute_calls` in `test_calls.py` became optional | As strict for all older tests. Three new calls skipped it for the sound endpoint too | They skip only the endpoint that is down |
+| A lost record above `end_block` in `test_unneeded_blocks.py` | It now expects the opposite, since dropping the record lost events. The assertion of the watermark was dropped without need | Restored |
+| The backup beside such a record became a strict expected failure | **Weaker**, for the same reason | |
+| `apply --wait` in `test_repair_isolation.py` | The form of 0.2.0 again | |
+| The shared set-up and the second patched limit in `status_cases.py`, a renamed test, and a parameter of `run_repair` | No assertion has changed | |

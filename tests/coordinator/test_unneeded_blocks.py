@@ -114,6 +114,7 @@ def test_lost_record_above_the_end_block_is_kept_since_its_volume_may_return(kin
     lose_object(state, key)
 
     assert state.objects.blobs.keys() == {record.id for record in records}
+    assert state.get_watermark(state.definition) == END_BLOCK
     activate_definition(state, DEFINITION)
     assert state.get_watermark(state.definition) == 19
 

@@ -97,7 +97,7 @@ def test_reorg_to_a_backfilled_block_is_rolled_back_and_a_node_that_syncs_again_
     wait_for_further_polls(balancers["resync"], 16)
     for name in syncing:  # A reorg that only withdraws blocks would look the same.
         wait_until(lambda name=name: not is_readable(indexer, name, 2_975), "the refusal", 20)
-        assert is_readable(indexer, name, 2_000)
+        assert is_readable(indexer, name, 2_468)
     assert not is_readable(indexer, "reorg", 2_961)
     for name, chain in chains.items():
         chain.head_block = LOW_HEAD_BLOCK if name == "reorg" else 3_000

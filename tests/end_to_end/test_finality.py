@@ -21,6 +21,12 @@ FAILURES = {
     "null": "null",
     "rejected": UNSUPPORTED,
 }
+STUCK_CHAINS = {
+    "zero": (0, ""),
+    "stuck": (300_000, ""),
+    "zero_fetched": (0, FETCHED_LEVEL),
+    "stuck_fetched": (300_000, FETCHED_LEVEL),
+}
 
 pytestmark = pytest.mark.xdist_group("finality")
 
@@ -29,12 +35,10 @@ pytestmark = pytest.mark.xdist_group("finality")
 def deployment(module_testbed):
     chains = {name: IrregularChain(3_000, 2_000, finalized_answer=text) for name, text in FAILURES.items()}
     chains["unsupported"] = IrregularChain(finalized_answer=UNSUPPORTED)
-    chains["zero"] = IrregularChain(
-        1_000_000, log_interval=999, finalized_answer=0, chain_options=FETCHED_LEVEL
-    )
-    chains["stuck"] = IrregularChain(
-        1_000_000, log_interval=999, finalized_answer=300_000, chain_options=FETCHED_LEVEL
-    )
+    for name, (finalized_block, options) in STUCK_CHAINS.items():
+        chains[name] = IrregularChain(
+            1_000_000, log_interval=999, finalized_answer=finalized_block, chain_options=options
+        )
     chains["ended"] = IrregularChain(50_000, finalized_answer=0, chain_options="end_block = 2000")
     return start_irregular_indexer(module_testbed, chains), chains
 
@@ -67,11 +71,12 @@ def test_export_of_finalized_blocks_names_the_setting_if_nothing_is_finalized(de
     assert "Set finality_depth" in result.stderr
 
 
-@pytest.mark.parametrize("name", ["zero", "stuck"])
+@pytest.mark.parametrize("name", STUCK_CHAINS)
 def test_history_above_a_stuck_tag_is_fetched_by_ranges_and_stays_unfinalized(deployment, name):
     indexer, chain = deployment[0], deployment[1][name]
     status = assert_follows_chain(indexer, name, chain)
-    assert chain.call_counts.total() < 5_000
+    read_count = 1 if STUCK_CHAINS[name][1] == FETCHED_LEVEL else 2
+    assert chain.call_counts.total() < 5_000 * read_count
     assert status["finalized_block"] == chain.finalized_answer
     assert f"block {chain.finalized_answer}" in status["finality_warning"]
     events = indexer.get_clients(name)[0].list_events(timeout=20)

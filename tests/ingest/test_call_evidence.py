@@ -192,11 +192,9 @@ async def test_endpoint_that_is_down_is_awaited_only_for_out_of_gas():
     def build_nodes(reply):
         return [FailingNode(reply, "0x60"), DownNode()]
 
-    assert await execute_calls(build_nodes(REVERT), [100], checks_health=False) == [
-        ExecutionError("reverted")
-    ]
+    assert await execute_calls(build_nodes(REVERT), [100], healthy_count=1) == [ExecutionError("reverted")]
     with pytest.raises(RpcError, match="provider1: HTTP 503"):
-        await execute_calls(build_nodes(OUT_OF_GAS), [100], checks_health=False)
+        await execute_calls(build_nodes(OUT_OF_GAS), [100], healthy_count=1)
     outputs = await execute_calls([FailingNode(OUT_OF_GAS, "0x60") for _ in range(2)], [100])
     assert outputs == [ExecutionError("out of gas")]
 
@@ -285,8 +283,6 @@ async def test_revert_does_not_wait_for_an_endpoint_that_refuses_or_hangs(hangs,
     has_finished, node = asyncio.Event(), FailingNode(REVERT, "0x60")
 
     async with asyncio.timeout(25):
-        outputs = await execute_calls(
-            [node, SilentNode()], [100], checks_health=False, on_end=has_finished.set
-        )
+        outputs = await execute_calls([node, SilentNode()], [100], healthy_count=1, on_end=has_finished.set)
 
     assert outputs == [ExecutionError("reverted")]

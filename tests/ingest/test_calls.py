@@ -246,7 +246,8 @@ def get_address(number):
     return (number + 1).to_bytes(20)
 
 
-async def execute_calls(nodes, numbers, options="", outputs=None, checks_health=True, on_end=lambda: None):
+async def execute_calls(nodes, numbers, options="", outputs=None, healthy_count=None, on_end=lambda: None):
+    """The first `healthy_count` endpoints must stay healthy, and by default all."""
     definition, outputs = parse_calls(options), [] if outputs is None else outputs
     requests = [CallRequest(number, compute_hash(number), get_address(number), FACTORY) for number in numbers]
     async with open_client(*nodes, definition=definition) as (client, permits):
@@ -255,9 +256,7 @@ async def execute_calls(nodes, numbers, options="", outputs=None, checks_health=
                 outputs += run
         finally:
             on_end()
-            assert not checks_health or all(
-                endpoint.is_healthy for endpoint in permits.describe_endpoints("test")
-            )
+            assert all(endpoint.is_healthy for endpoint in permits.describe_endpoints("test")[:healthy_count])
     return outputs
 
 
