@@ -17,8 +17,8 @@ Most nodes soon drop their state, so any delay of a new block's calls is a loss.
 
 **Wrong guess.** The second task first bisected upward from the failed block, to save every block that still had its state. Each failure takes 4 s and is followed by a backoff, so the state receded faster than the search advanced.
 
-**A regression.** That limit was 8,192 at first. An independent tester (a model) then found a gap of 6,000 blocks on course to take an hour at 25 calls a second, where the workers had needed 170 s. Shorter gaps still pay that pace.
+**A regression.** That limit was 8,192 at first. An independent tester (a model) then found a gap of 6,000 blocks on course to take an hour at 25 calls a second, where the workers had needed 170 s. The limit has since been [replaced by priorities](bug-pending-config-stalls-the-active-one.md).
 
-**Left.** A `first_event` or `"latest"` table must fill in order, so one block without state still stops it. A timeline that is over 1,024 blocks behind is history again, and a longer outage than 1,024 blocks still waits for the pending backfill.
+**Left.** A `first_event` or `"latest"` table must fill in order, so one block without state still stops it. A timeline that is over 1,024 blocks behind is history again.
 
 **Tests.** The last two of `tests/coordinator/test_derived_retention.py`, and `check_active_config_catches_up_with_its_table_beside_the_backfill_of_an_apply` and `check_new_blocks_get_their_calls_above_blocks_whose_state_is_gone` in `tests/end_to_end/status_cases.py`.

@@ -81,6 +81,8 @@ class Task(Struct, frozen=True):
     """Set if the task reads from the chain's portal."""
     repaired_blocks: tuple[int, int] | None = None
     """A repair fetches only these, and copies the rows of its other blocks. None stands for all."""
+    is_for_pending_config: bool = False
+    """The active config needs none of its blocks, so its calls yield to that config's."""
 
     @property
     def is_merge(self) -> bool:
@@ -146,6 +148,8 @@ class VerificationTask(Struct, frozen=True):
     """The recheck first finds out whether its endpoint has pruned blocks since the backfill."""
     is_repair_pending: bool = False
     """An operator's repair may have removed a log from some of `records`, and not yet from the others."""
+    is_for_pending_config: bool = False
+    """As in `Task`."""
 
     @property
     def last_record_block(self) -> int:

@@ -22,7 +22,6 @@ from unittest import mock
 
 from benchmarks import virtual_processes
 from chainfill.coordinator.derived.runner import TimelineRunner
-from chainfill.coordinator.head import follower
 from chainfill.coordinator.head.linker import Linker
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.storage import ObjectStoreError
@@ -172,7 +171,7 @@ def add_table(name):
     return lambda config: f"{config}\n{table}\n"
 
 
-def read_statuses_after_outage(directory):
+def restart_after_outage(directory, outage_seconds, edit_config=str):
     """The outage ends with the start of a config that has a further source."""
 
     def remove_source(config):
@@ -187,25 +186,30 @@ def read_statuses_after_outage(directory):
     assert status["call_frontier"] > 10_000
     deployment.chain.post("provider", requests_per_second=30, state_blocks=128)
     deployment.indexer.kill()
-    deployment.indexer.config_path.write_text(add_table("first_balances")(deployment.original_config))
-    time.sleep(30)
+    deployment.indexer.config_path.write_text(
+        edit_config(add_table("first_balances")(deployment.original_config))
+    )
+    time.sleep(outage_seconds)
     deployment.indexer.start()
-    statuses = deployment.read_statuses(80)[-40:]
-    assert all(status["pending_config_version"] for status in statuses), statuses[-1]
-    return statuses
+    return deployment
 
 
 def check_active_config_catches_up_with_its_table_beside_the_backfill_of_an_apply(directory):
-    statuses = read_statuses_after_outage(directory)
+    statuses = restart_after_outage(directory, 30).read_statuses(80)[-40:]
+    assert all(status["pending_config_version"] for status in statuses), statuses[-1]
     assert max(status["head_block"] - status["call_frontier"] for status in statuses) < 32, statuses[-1]
 
 
-def check_known_issue_active_config_catches_up_after_a_long_outage_beside_an_apply(directory):
-    with mock.patch.multiple(follower, MAX_LAG_LIMIT=32, PENDING_LAG_LIMIT=32):
-        statuses = read_statuses_after_outage(directory)
-    is_at_head = statuses[-1]["head_block"] - statuses[-1]["watermark"] < 32
-    assert is_at_head or any(status["stall_reason"] for status in statuses)
-    check_expected(is_at_head, "the handed-over blocks wait for the pending config")
+def check_active_config_catches_up_after_a_long_outage_beside_an_apply(directory):
+    def limit_rate(config):
+        return re.sub(r'("http://.*?")', r"{ url = \1, max_requests_per_second = 30 }", config)
+
+    deployment = restart_after_outage(directory, 600, limit_rate)
+    head_block = deployment.read_statuses(10)[-1]["head_block"]
+
+    status = deployment.read_statuses(120, lambda item: item["watermark"] >= head_block)[-1]
+
+    assert status["watermark"] >= head_block > 11_100 and status["pending_config_version"], status
 
 
 def check_new_blocks_get_their_calls_above_blocks_whose_state_is_gone(directory):

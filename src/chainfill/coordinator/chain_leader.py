@@ -361,7 +361,7 @@ class ChainLeader:
         for request in list(self._saved_repair_progress):
             await self._save_repair_progress(request)
 
-    def lease_task(self, max_waiting_bytes: int) -> Task | None:
+    def lease_task(self, max_waiting_bytes: int, is_active_only: bool = False) -> Task | None:
         if (
             not self.state.objects.namespace
             or time.monotonic() - self._failure_time < FAILURE_BACKOFF_SECONDS
@@ -374,7 +374,7 @@ class ChainLeader:
             self._permits.allows_topic_scans(self.name),
             self._permits.has_spare_rate(self.name),
         )
-        return self._add_settled_logs(self.scheduler.lease_task(limits, max_waiting_bytes))
+        return self._add_settled_logs(self.scheduler.lease_task(limits, max_waiting_bytes, is_active_only))
 
     def lease_portal_task(self) -> Task | None:
         return (

@@ -34,8 +34,6 @@ from chainfill.rpc.headers import BlockHeader
 
 MAX_FOLLOWER_LAG_BLOCKS = 32
 LAG_LIMIT_GROWTH = 4
-PENDING_LAG_LIMIT = 1_024
-"""Beside a pending config. The follower reads block by block, which takes too long for a longer gap."""
 MAX_LAG_LIMIT = 8_192
 """The chain grows while the follower waits for the workers. So each handover raises the limit for the next,
 until the follower has reached the head."""
@@ -453,9 +451,7 @@ class HeadFollower:
         return min(head_block, last_block)
 
     def _get_lag_limit(self) -> int:
-        """Beside a pending config, blocks that are handed over would wait behind its whole backfill."""
-        is_changing = self._state.definition is not None and self._state.pending_definition is not None
-        return 0 if self.is_stuck else max(self._lag_limit, PENDING_LAG_LIMIT * is_changing)
+        return 0 if self.is_stuck else self._lag_limit
 
     def _get_handover_limit(self) -> int:
         if self.is_following:

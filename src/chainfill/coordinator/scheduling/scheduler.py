@@ -135,6 +135,18 @@ class Scheduler:
         timelines = self._list_timelines(self._state.definitions[-1], RecordKind.EVENTS)
         return bool(starts) and find_lowest_unclaimed(timelines) < starts[0][0]
 
+    def is_behind_active_config(self, definition: ChainDefinition) -> bool:
+        """Whether `definition` is pending beside an active one that the workers still serve."""
+        return definition.version != self._list_served_definitions()[0].version
+
+    def needs_active_task(self) -> bool:
+        """Whether the active config has unleased blocks and too few tasks, beside a pending config."""
+        *active, _ = self._list_served_definitions()
+        if not (active and self.has_unleased_blocks(active[0])):
+            return False
+        leases = (lease for lease in self.leases.values() if lease.definition.version == active[0].version)
+        return sum(lease.status.is_fetching and not lease.task.replaces for lease in leases) < KEPT_TASK_COUNT
+
     def has_work(self) -> bool:
         """Whether anything but a merge waits for the workers."""
         return (
@@ -158,11 +170,13 @@ class Scheduler:
     def is_busy(self, record: ManifestEntry) -> bool:
         return record.id in self._replaced_ids or self.repairs.is_pending(record)
 
-    def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
+    def lease_task(
+        self, limits: ProviderLimits, max_waiting_bytes: int, is_active_only: bool = False
+    ) -> Task | None:
         """Lease the most urgent range that can be fetched now."""
-        if task := self._lease_repair(self.repairs.iterate_targets(is_head=False)):
+        if not is_active_only and (task := self._lease_repair(self.repairs.iterate_targets(is_head=False))):
             return task
-        for definition in self._list_served_definitions():
+        for definition in self._list_served_definitions()[: 1 if is_active_only else None]:
             if task := self._lease_copy(definition):
                 return task
             gap = self._choose_gap(definition, limits, max_waiting_bytes)
@@ -587,9 +601,18 @@ class Scheduler:
             repaired_blocks=repaired_blocks,
             keeps_block_counts=gap.last_block > (state.backfill_end_block or 0),
             saved_mask=0 if replaces else self._get_saved_mask(definition, gap),
+            is_for_pending_config=not replaces and self._is_for_pending_config(definition, gap),
         )
         self._add_lease(task, definition)
         return task
+
+    def _is_for_pending_config(self, definition: ChainDefinition, gap: Gap) -> bool:
+        """A task of the pending config may also fill a gap of a source that the active one has too."""
+        if not self.is_behind_active_config(definition):
+            return False
+        fingerprints = {source.fingerprint for source in self._state.definitions[0].sources}
+        sources = select_sources(definition, gap.event_mask | gap.child_mask)
+        return not any(source.fingerprint in fingerprints for source in sources)
 
     def _get_saved_mask(self, definition: ChainDefinition, gap: Gap) -> int:
         coverage = self._state.coverage

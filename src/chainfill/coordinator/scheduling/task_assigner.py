@@ -168,6 +168,7 @@ class TaskAssigner:
         if considers_merges and scheduler.repairs.has_requests and self._workers.find_idle_session() is None:
             self._assign_children_repair()
         self._assign_portal_tasks()
+        self._assign_active_task()
         self._request_splits(scheduler.choose_oversized_tasks())
         return has_work and self._fill_idle_slots(now)
 
@@ -214,6 +215,18 @@ class TaskAssigner:
         ):
             self._assign_task(session, task)
 
+    def _assign_active_task(self) -> None:
+        """Exceed a worker's capacity, since a pending config's tasks may fill all slots and the rate."""
+        if (
+            self._scheduler.needs_active_task()
+            and (session := self._workers.find_session(lambda item: item.can_fetch))
+            and (task := self.chain.lease_task(self._get_max_waiting_bytes(), is_active_only=True))
+        ):
+            self._assign_task(session, task)
+
+    def _get_max_waiting_bytes(self) -> int:
+        return max(WAITING_BYTES_PER_WORKER * len(self._pool), MIN_WAITING_BYTES)
+
     def _fill_idle_slots(self, now: float) -> bool:
         """Return whether only the pace of assignments held a task back."""
         scheduler, task_count = self._scheduler, len(self._scheduler.leases)
@@ -234,7 +247,7 @@ class TaskAssigner:
         for _ in range(new_count):
             if (session := self._workers.find_idle_session()) is None:
                 return False
-            task = self.chain.lease_task(max(WAITING_BYTES_PER_WORKER * len(self._pool), MIN_WAITING_BYTES))
+            task = self.chain.lease_task(self._get_max_waiting_bytes())
             if task is None:
                 if is_growth_due and self._permits.has_spare_rate(self.chain.name):
                     self._growth_time = now + scheduler.get_scan_interval()

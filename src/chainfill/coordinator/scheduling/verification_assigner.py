@@ -3,6 +3,8 @@
 import logging
 from functools import partial
 
+from msgspec.structs import replace
+
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduling.chain_workers import MAX_CHILD_RECORDS_PER_TICK, ChainWorkers
 from chainfill.coordinator.scheduling.sessions import WorkerSession
@@ -86,7 +88,8 @@ class VerificationAssigner:
             self.release_task(task_id)
             return 0
         child_record_count = session.send_update(chain.key, chain.state, lease.task.last_record_block)
-        session.channel.send(AssignVerification(lease.task))
+        is_pending = chain.scheduler.is_behind_active_config(lease.definition)
+        session.channel.send(AssignVerification(replace(lease.task, is_for_pending_config=is_pending)))
         return child_record_count
 
     def _has_reserved_slot(self) -> bool:

@@ -3,6 +3,7 @@
 import copy
 import itertools
 import math
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -30,6 +31,7 @@ class QueueKey(NamedTuple):
     is_log_query: bool
     is_background: bool
     is_new_derived_data: bool = False
+    is_for_pending_config: bool = False
 
 
 class SavedEndpoint(msgspec.Struct):
@@ -60,6 +62,8 @@ class ChainEndpoints:
     limits_epoch: int = 0
     derived_grant_count: int = 0
     """For the derived data of new blocks, since the last grant for other work than the head."""
+    deferral_counts: Counter[QueueKey] = field(default_factory=Counter)
+    """For each queue of a pending config, the other grants of its endpoints since its last one."""
     grant_time: float = -math.inf
     paced_time: float = -math.inf
     """The end of the last backfill grant that the rate held back."""
@@ -145,6 +149,14 @@ class ChainEndpoints:
                     state.trust.admission.record_query(blocks, is_outdated=False)
         for key, state in itertools.product(unclaimed_keys, new_states or self.endpoints):
             state.trust.inherit_blocks(saved_endpoints[key].trust)
+
+    def record_deferrals(self, granted_key: QueueKey, endpoint_index: int) -> None:
+        if granted_key.is_for_pending_config:
+            del self.deferral_counts[granted_key]
+            return
+        for key, queue in self.queues.items():
+            if key.is_for_pending_config and queue and key.endpoint_mask >> endpoint_index & 1:
+                self.deferral_counts[key] += 1
 
     def get_best_head(self) -> int:
         states = (

@@ -53,6 +53,8 @@ class PermitRequest(Struct, omit_defaults=True):
     """Bit mask of the endpoints among which the pool chooses, or 0 for all."""
     method: str = LOGS_METHOD
     """The calls are paced by its weight. The report corrects the charge for those of other methods."""
+    is_for_pending_config: bool = False
+    """It yields to the active config's requests, but only for a few grants in a row."""
 
     def get_purpose(self) -> CallPurpose:
         if self.purpose is not None:

@@ -2,7 +2,7 @@
 
 Waiting requests are queued by the set of endpoints that may serve them, so that one that only a busy
 endpoint can serve does not block the others. Head requests go first, chains that share an account take
-turns, and within a chain the lowest block goes first.
+turns, and within a chain the lowest block goes first, the active config's before a pending config's.
 """
 
 import copy
@@ -59,6 +59,10 @@ MIN_SPARE_SHARE = 0.12
 MAX_CONSECUTIVE_DERIVED_GRANTS = 7
 """The derived data of new blocks may need more than the whole rate, and would starve all other work."""
 _DERIVED_PURPOSES = CallPurpose.CALLS, CallPurpose.TRANSACTIONS
+MAX_DEFERRAL_COUNT = 3
+"""The active config may need more than the whole rate, and the pending one may be the remedy."""
+DEFERRED_RANK = MAX_BLOCK // 4
+"""Above every block number, and below the priorities of the work that waits for any backfill."""
 PREFETCH_SECONDS = 0.01
 """The permits prefetched with one take at most this much of the rate, so the slow start keeps its pace."""
 
@@ -97,7 +101,9 @@ def _rank_queues(chains: Iterable[ChainEndpoints]) -> list[tuple[ChainEndpoints,
                 heapq.heappop(queue)
             if queue:
                 turn = not key.is_head, key.is_background and not is_yielding, chain.grant_time
-                order = is_yielding and key.is_new_derived_data, key.is_background, queue[0][0]
+                is_deferred = key.is_for_pending_config and chain.deferral_counts[key] < MAX_DEFERRAL_COUNT
+                rank = max(queue[0][0], DEFERRED_RANK * is_deferred), queue[0][0]
+                order = is_yielding and key.is_new_derived_data, key.is_background, rank
                 ranks.append(((*turn, *order), chain, key))
     return [(chain, key) for _, chain, key in sorted(ranks, key=itemgetter(0))]
 
@@ -439,6 +445,7 @@ class EndpointPool:
             request.is_log_query,
             request.is_background or (request.priority == MAX_BLOCK and request.purpose in _DERIVED_PURPOSES),
             request.priority == 0 and request.purpose in _DERIVED_PURPOSES,
+            request.is_for_pending_config,
         )
         heapq.heappush(chain.queues.setdefault(key, []), (_get_rank(chain, request), ticket))
 
@@ -547,6 +554,7 @@ class EndpointPool:
             chain.log_timeouts.record_grant(ticket, state.endpoint.label, now)
         if not key.is_head:
             chain.grant_time = now
+            chain.record_deferrals(key, endpoint_index)
             chain.derived_grant_count = (chain.derived_grant_count + 1) * key.is_new_derived_data
             if grant.was_paced and not key.is_background:
                 chain.paced_time = state.limiter.get_ready_time(is_head=False)

@@ -21,12 +21,13 @@ from chainfill.rpc.endpoints.permits import (
 @dataclass(frozen=True)
 class ScopedPermitSource:
     source: PermitSource
-    purpose: CallPurpose
+    purpose: CallPurpose | None
     """Of the requests that state none."""
     is_background: bool = False
     """The job yields to all other calls, saves none of the logs that it reads, and stalls no chain."""
     allowed_endpoints: int = 0
     """Bit mask, or 0 for all. A request waits until one of them is admitted for its blocks."""
+    is_for_pending_config: bool = False
 
     async def acquire(self, request: PermitRequest) -> Permit:
         return await self.source.acquire(
@@ -35,6 +36,7 @@ class ScopedPermitSource:
                 purpose=request.purpose or self.purpose,
                 is_background=self.is_background and request.priority != HEAD_PRIORITY,
                 allowed_endpoints=request.allowed_endpoints or self.allowed_endpoints,
+                is_for_pending_config=self.is_for_pending_config and request.priority != HEAD_PRIORITY,
             )
         )
 

@@ -29,6 +29,8 @@ from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, LateChild, RejectPortal, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import PermitSource
+from chainfill.rpc.endpoints.scoped_permits import ScopedPermitSource
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.runtime.errors import ChainfillError
@@ -70,9 +72,10 @@ class TaskRunner:
         self._definition = view.definitions[task.definition_version]
         self._matcher = view.children.create_matcher(self._definition)
         self._log_scope = InvalidLogScope(self._definition.sources, self._matcher.child_sets)
-        self._client = ChainClient(
-            ChainConfig(self._definition, endpoints), resources.transport, resources.link
-        )
+        permits: PermitSource = resources.link
+        if task.is_for_pending_config:
+            permits = ScopedPermitSource(permits, None, is_for_pending_config=True)
+        self._client = ChainClient(ChainConfig(self._definition, endpoints), resources.transport, permits)
         self._discovery_check = DiscoveryCheck(self._matcher, task.event_mask, self._report_late_child)
         self._count_check = CountCheck(self._client)
         self._fetcher: LogSource | None = None

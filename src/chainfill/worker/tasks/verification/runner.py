@@ -61,7 +61,12 @@ class VerificationRunner:
         self._must_yield = must_yield
         self._chain = ChainConfig(view.definitions[task.definition_version], endpoints)
         self._matcher = view.children.create_matcher(self._chain.definition)
-        self._permits = ScopedPermitSource(resources.link, _PURPOSES[task.method], task.is_background)
+        self._permits = ScopedPermitSource(
+            resources.link,
+            _PURPOSES[task.method],
+            task.is_background,
+            is_for_pending_config=task.is_for_pending_config,
+        )
         self._all_rows = StoredRows(resources.blobs, self._matcher, task.records)
         repair_permits = ScopedPermitSource(resources.link, CallPurpose.REPAIR)
         self._clients = {index: self._create_client(repair_permits, index) for index in task.limits}
