@@ -23,6 +23,10 @@ The code showed three more: the recheck's correction of a wrong block waits for 
 No new format. The repair of the first script takes 3 s.
 
 **Undone: dropping a lost record that no config needs.** It made the backup succeed after 96 s. But an independent tester (a model) took the volume away for 110 s, and 14,039 saved events above `end_block` were gone when it returned.
-A loss is worse than a failing backup, so the second symptom is open again. A fix needs an operator's command, or a backup that leaves such objects out.
+A loss is worse than a failing backup, so the record stays.
 
-**Tests.** `tests/coordinator/test_unneeded_blocks.py`.
+**The backup.** If only such segments are missing, it now replaces `FILE`, lists them and exits with 3. Exit code 0 would hide an absent volume.
+The earlier `FILE` may have the same rows in the segments from before a merge, so it is kept under another name, once.
+Fetching the segment again was rejected unbuilt: on a provider without those blocks, the task would set stall reasons for a chain that serves none of them.
+
+**Tests.** `tests/coordinator/test_unneeded_blocks.py` and `tests/cli/test_backup_of_unneeded_segments.py`.

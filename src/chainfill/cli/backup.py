@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from chainfill.storage.errors import ObjectStoreError
 
 MAX_SNAPSHOT_COUNT = 3
+UNNEEDED_SEGMENTS_EXIT_CODE = 3
+"""The backup lacks only segments that no config needs, which nothing fetches again."""
 
 BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="The backup file.")]
 SegmentsOption = Annotated[
@@ -31,36 +33,80 @@ def back_up_metadata(
     """Save the metadata of a running deployment to a file, and with --segments the segments too."""
     import asyncio
 
-    from chainfill.runtime.files import create_directory, write_file
-    from chainfill.supervisor.data_directory import read_store_locations
+    from chainfill.runtime.files import write_file
+    from chainfill.storage.segment_backup import describe_unneeded_objects
 
-    errors: list[ObjectStoreError] = []
     try:
         _check_replaceable(path)
-        # A prune or the garbage collection can delete a segment of the snapshot before it is copied.
-        for _ in range(MAX_SNAPSHOT_COUNT):
-            backup = run_on_store(data_directory, _read_metadata)
-            if segment_directory is not None:
-                create_directory(segment_directory)
-                objects = read_store_locations(data_directory).objects
-                errors = asyncio.run(_copy_segments(backup, objects, DirectoryLocation(segment_directory)))
-            if not errors:
-                break
-        else:
+        backup, errors = _copy_snapshot(data_directory, segment_directory)
+        unneeded_blocks = asyncio.run(describe_unneeded_objects(backup)) if errors else {}
+        missing_keys = {error.key for error in errors}
+        if needed_errors := [error for error in errors if error.key not in unneeded_blocks]:
             print(f"{path} is unchanged, because this backup is incomplete.")
             path = path.with_name(f"{path.name}.incomplete")
         _check_replaceable(path)
+        if errors and not needed_errors:
+            _keep_earlier_backup(path, missing_keys)
         write_file(path, backup.encode(), has_concurrent_writers=True)
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
-    if errors:
-        run_on_store(data_directory, lambda store: _request_repairs(store, backup, errors))
+    if needed_errors:
+        run_on_store(data_directory, lambda store: _request_repairs(store, backup, needed_errors))
         print(
             "Requested the repair of the damaged segments. Run the backup again afterwards. A chain that was "
             "removed from the config has no provider for that: add it again, or `chainfill prune` it."
         )
-    _report_damaged_segments(errors)
+        _report_damaged_segments(errors)
+    if errors:
+        print("It has all that the config needs, and lacks these missing or corrupt segments:")
+        for key in sorted(missing_keys):
+            print(f"  {key} ({unneeded_blocks[key]})")
+        print(
+            "They are of removed sources or above end_block, so nothing fetches them again. If they are lost "
+            "for good, `chainfill prune` the sources, or raise end_block and repeat the backup."
+        )
+        raise typer.Exit(UNNEEDED_SEGMENTS_EXIT_CODE)
+
+
+def _copy_snapshot(
+    data_directory: Path, segment_directory: Path | None
+) -> "tuple[Backup, list[ObjectStoreError]]":
+    """Read the metadata and copy its segments. Return it with the errors of those that were not copied."""
+    import asyncio
+
+    from chainfill.runtime.files import create_directory
+    from chainfill.supervisor.data_directory import read_store_locations
+
+    errors: list[ObjectStoreError] = []
+    # A prune or the garbage collection can delete a segment of the snapshot before it is copied.
+    for _ in range(MAX_SNAPSHOT_COUNT):
+        backup, earlier_keys = run_on_store(data_directory, _read_metadata), {error.key for error in errors}
+        if segment_directory is not None:
+            create_directory(segment_directory)
+            objects = read_store_locations(data_directory).objects
+            errors = asyncio.run(_copy_segments(backup, objects, DirectoryLocation(segment_directory)))
+        if all(error.key in earlier_keys for error in errors):
+            break
+    return backup, errors
+
+
+def _keep_earlier_backup(path: Path, missing_keys: set[str]) -> None:
+    """Unless it names `missing_keys` too, it may have their rows in the segments from before a merge."""
+    import asyncio
+    import time
+
+    from chainfill.metastore.backup import Backup
+    from chainfill.runtime.files import write_file
+    from chainfill.storage.segment_backup import list_blobs
+
+    if not (path.exists() and (content := path.read_bytes())):
+        return
+    blobs = asyncio.run(list_blobs(Backup.decode(content)))
+    if not missing_keys <= {blob.key for chain_blobs in blobs.values() for blob in chain_blobs}:
+        kept_path = path.with_name(f"{path.name}.before-{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}")
+        write_file(kept_path, content, has_concurrent_writers=True)
+        print(f"Kept the earlier backup as {kept_path}.")
 
 
 async def _read_metadata(store: "MetadataStore") -> "Backup":

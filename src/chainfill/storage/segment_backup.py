@@ -6,8 +6,10 @@ from pathlib import Path
 
 from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.metastore.backup import Backup, restore_backup
+from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.object_keys import create_namespace, get_pin_prefix
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.storage_nodes import StorageNode, register_storage_node
@@ -21,16 +23,39 @@ from chainfill.storage.object_store.replicated.store import ReplicatedStore
 CONCURRENT_COPIES = 4
 
 
-async def list_blobs(backup: Backup) -> dict[str, list[ObjectBlob]]:
-    """Return the objects that `backup` names, by chain key."""
-    blobs = {}
+async def _load_states(backup: Backup) -> dict[str, ChainState]:
+    states = {}
     with tempfile.TemporaryDirectory() as directory:
         async with SqliteStore(Path(directory) / "metadata.sqlite") as store:
             await restore_backup(store, backup)
             for chain_key in await list_log_names(store):
                 await (replica := ChainReplica(store, chain_key)).synchronize()
-                blobs[chain_key] = list(map(replica.state.objects.locate_blob, replica.state.objects.blobs))
-    return blobs
+                states[chain_key] = replica.state
+    return states
+
+
+async def list_blobs(backup: Backup) -> dict[str, list[ObjectBlob]]:
+    """Return the objects that `backup` names, by chain key."""
+    return {
+        chain_key: list(map(state.objects.locate_blob, state.objects.blobs))
+        for chain_key, state in (await _load_states(backup)).items()
+    }
+
+
+async def describe_unneeded_objects(backup: Backup) -> dict[str, str]:
+    """Return, by key, the chain and blocks of each object of `backup` whose records no config needs."""
+    descriptions: dict[str, str] = {}
+    needed_keys: set[str] = set()
+    for chain_key, state in (await _load_states(backup)).items():
+        name = state.definitions[-1].name if state.definitions else chain_key
+        for record in state.records.values():
+            keys = [blob.key for blob in record.object_blobs]
+            if find_last_needed_block(state, record) is None:
+                blocks = f"{name}, blocks {record.first_block:,} to {record.last_block:,}"
+                descriptions |= dict.fromkeys(keys, blocks)
+            else:
+                needed_keys.update(keys)
+    return {key: blocks for key, blocks in descriptions.items() if key not in needed_keys}
 
 
 async def _find_blobs(backup: Backup, objects: ObjectStore) -> dict[ObjectBlob, bool]:
