@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.metastore.manifest import Change, ChangeReason, ProposeDefinition, RecordKind
 from chainfill.metastore.operations import (
     ActivateConfig,
@@ -136,7 +137,9 @@ class OperatedWorld(World):
             self.request_repair(self.rng.randint(0, self.state.tip.number), "")
 
     def request_repair(self, block_number, command_id):
-        request = RepairRequest("test", None, block_number, block_number, command_id)
+        self.submit_request(RepairRequest("test", None, block_number, block_number, command_id))
+
+    def submit_request(self, request):
         if request not in self.repair_requests:
             self.repair_requests.append(request)
             self.scheduler.repairs.add_request(request)
@@ -144,6 +147,8 @@ class OperatedWorld(World):
     def finish_repairs(self):
         tracker = self.scheduler.repairs
         tracker.now = self.time
+        for request in list_check_requests("test", self.state):
+            self.submit_request(request)
         for request in list(filter(tracker.is_complete, self.repair_requests)):
             self.repair_requests.remove(request)
             for operation in tracker.finish_request(request):
@@ -169,6 +174,11 @@ class OperatedWorld(World):
             assert self.try_operation(self.build_invalidation(change, fingerprints)) is None
         else:
             tracker.record_failure(attempt_id, *rejection)
+            if rejection.stalls_chain and all(request.fingerprint for request in attempt.requests):
+                # A source has returned with a false log, so the operator runs the command of the reason.
+                self.submit_request(
+                    RepairRequest("test", None, record.first_block, record.last_block, record.id)
+                )
 
     def compare_records(self, stored, fetched):
         old, new = (

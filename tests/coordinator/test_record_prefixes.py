@@ -11,6 +11,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, damage_monitor
 from chainfill.storage.damage_monitor import ObjectCondition
 from chainfill.storage.object_store.local import DirectoryStore
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.storage.test_damage_monitor import wait_for_condition
 
 RECORD = ManifestEntry("id", RecordKind.EVENTS, 0, 99, b"", ("source",), ObjectBlob("key", 1, 0))
@@ -38,3 +39,15 @@ async def test_reorg_discards_a_record_only_once_its_object_is_lost(state, tmp_p
     monkeypatch.setattr(damage_monitor, "LOSS_CONFIRMATION_SECONDS", 0)
     await wait_for_condition(blobs, RECORD.logs, ObjectCondition.LOST)
     assert check_reorg_prefixes(state, await add_reorg_prefixes(state, blobs, REORG)) is None
+
+
+@mark_known_issue("Only the rows of a record tell its count below the ancestor")
+async def test_reorg_keeps_the_record_of_a_volume_that_is_absent_for_long(state, tmp_path, monkeypatch):
+    monkeypatch.setattr(damage_monitor, "LOSS_CONFIRMATION_SECONDS", 0)
+    monkeypatch.setattr(damage_monitor, "CHECK_INTERVAL_SECONDS", 0.01)
+    blobs = BlobStore(DirectoryStore(tmp_path / "absent"), tmp_path / "cache", 1 << 20)
+    await wait_for_condition(blobs, RECORD.logs, ObjectCondition.LOST)
+
+    reorg = await add_reorg_prefixes(state, blobs, REORG)
+
+    check_expected(not reorg.lost_record_ids, "the rows below the ancestor are dropped")

@@ -252,7 +252,7 @@ def test_range_that_follows_from_a_missing_object_keeps_removed_sources():
 
     removed_fingerprints = state.records["old"].sources[1:]
     assert tracker.finish_request(range_request) == [SetUncheckedBlocks(removed_fingerprints, 0, 19)]
-    assert len(tracker.finish_request(object_request)) == 1
+    assert tracker.finish_request(object_request) == []
 
 
 def activate_definition(state, definition):

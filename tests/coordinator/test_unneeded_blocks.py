@@ -1,4 +1,4 @@
-"""Records across and above a lowered `end_block` are repaired or dropped."""
+"""Records across and above a lowered `end_block` are repaired or kept."""
 
 from itertools import count
 
@@ -25,7 +25,6 @@ from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import DEFINITION
 from tests.coordinator.test_repair_tracker import activate_definition, list_target_ids
-from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.query.stored_chain import parse_definition
 
 END_BLOCK = 9
@@ -62,8 +61,8 @@ def commit_prunes(state, prunes):
 def lose_object(state, key):
     (tracker := RepairTracker(state)).add_request(request := RepairRequest("test", key))
     assert tracker.is_complete(request)
-    if prunes := tracker.finish_request(request):
-        commit_prunes(state, prunes)
+    assert tracker.finish_request(request) == []
+    return tracker
 
 
 def create_ungated_state(base_block=19, has_block_counts=False):
@@ -119,17 +118,17 @@ def test_lost_record_above_the_end_block_is_kept_since_its_volume_may_return(kin
     assert state.get_watermark(state.definition) == 19
 
 
-@mark_known_issue("journal/bug-records-above-end-block.md")
 @pytest.mark.parametrize("blocks", ["start_block = 10", "end_block = 0"])
-def test_backup_needs_no_lost_record_outside_the_blocks_of_its_only_source_in_use(blocks):
+def test_lost_record_outside_the_blocks_of_its_only_source_in_use_is_kept_whole(blocks):
     kept = f'[sources.Kept]\nevents = ["A()"]\nchains.test = {{ addresses = "*", {blocks} }}\n'
     both = parse_definition(kept + '[sources.Removed]\nevents = ["B()"]\nchains.test.addresses = "*"\n')
-    state = create_state(both, [build_record("lost", EVENTS, 1, 9, 0b11, both)])
+    state = create_state(both, [record := build_record("lost", EVENTS, 1, 9, 0b11, both)])
     activate_definition(state, parse_definition(kept))
 
-    lose_object(state, "lost")
+    tracker = lose_object(state, "lost")
 
-    check_expected(not state.objects.blobs, "the lost object is still listed")
+    assert state.records == {"lost": record}
+    assert tracker.lost_objects.has_record(record)
 
 
 @pytest.mark.parametrize("record_id", ["events", "spanning", "unknown"])

@@ -141,6 +141,6 @@ async def _poll_copy_counts(store: "MetadataStore", client: "StorageClient", nod
                 f"{chain_keys and f' (chains: {chain_keys})'}. "
                 "The drain goes on when a leader runs and enough other storage nodes are up and have space. "
                 f"If {node.name} has died since, repeat the command to give up its disk. "
-                "Lost segments of a removed chain count until `chainfill prune` deletes the chain."
+                "Lost segments of a removed chain or source count until `chainfill prune` deletes them."
             )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)

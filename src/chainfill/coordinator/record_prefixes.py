@@ -15,7 +15,7 @@ from chainfill.metastore.operations import (
     find_straddling_records,
     list_unclippable_records,
 )
-from chainfill.metastore.source_dependencies import find_dependent_fingerprints
+from chainfill.metastore.source_dependencies import find_invalidated_fingerprints
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.damage_monitor import ObjectCondition
@@ -32,7 +32,7 @@ async def prepare_invalidation(
     branch_epoch: int,
 ) -> InvalidateSources:
     """Raises `RpcError`, and `ObjectStoreError` while a record is neither readable nor lost."""
-    fingerprints = frozenset(find_dependent_fingerprints(state, [change.fingerprint]))
+    fingerprints = find_invalidated_fingerprints(state, change.fingerprint)
     last_block = change.block_number - 1
     prefixes: tuple[ManifestEntry, ...] = ()
     if records := find_straddling_records(state, fingerprints, change.block_number):

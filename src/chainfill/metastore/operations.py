@@ -71,7 +71,11 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.refetched_rows import find_proposal_changes, find_row_changes
-from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_unused_fingerprints
+from chainfill.metastore.source_dependencies import (
+    find_dependent_fingerprints,
+    find_unused_fingerprints,
+    mark_removed_sources,
+)
 from chainfill.metastore.timestamps import TimestampTimeline
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK
@@ -193,7 +197,7 @@ class Assure:
 
 @dataclass(frozen=True)
 class InvalidateSources:
-    """Discard what depends on a wrong child set, from the block of `change` on."""
+    """Discard the sources in use that depend on a wrong child set, from the block of `change` on."""
 
     change: ChildSetChange
     branch_epoch: int
@@ -568,9 +572,10 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
     mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), added]
     if (remainder := state.records[repair.replaced_id].remove_sources(repair.record.sources)).sources:
         mutations.append(AddRecord(remainder))
-    if repair.difference.is_presumed:
-        blocks = repair.record.first_block, repair.record.last_block
-        mutations += _mark_unchecked_blocks(find_unused_fingerprints(state), *blocks)
+    if row_changes := repair.difference.changes:
+        first_block = min(change.ancestor_block for change in row_changes) + 1
+        last_block = max(change.last_block for change in row_changes)
+        mutations += mark_removed_sources(state, find_unused_fingerprints(state), first_block, last_block)
     mutations += _clear_assurance(repair) + _publish_changes(changes) + _retire_repaired_rows(state, repair)
     return mutations + _require_timestamps(state, repair.record, repair.context)
 
@@ -668,10 +673,13 @@ def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:
 def _build_invalidation_mutations(state: ChainState, invalidation: InvalidateSources) -> list[Mutation]:
     first_block, fingerprints = invalidation.change.block_number, invalidation.fingerprints
     ranges = [(first_block, MAX_BLOCK)]
+    dependents = frozenset(find_dependent_fingerprints(state, [invalidation.change.fingerprint]))
     return [
+        *mark_removed_sources(state, find_unused_fingerprints(state), first_block, first_block),
+        *_mark_unchecked_blocks(dependents - fingerprints, first_block, MAX_BLOCK),
         DiscardSources(tuple(sorted(fingerprints)), first_block, MAX_BLOCK),
         *map(AddRecord, invalidation.prefixes),
-        *_publish_changes([Change(ChangeReason.REPAIR, first_block - 1, sources=fingerprints)]),
+        *_publish_changes([Change(ChangeReason.REPAIR, first_block - 1, sources=dependents)]),
         *_retire_rows(state, fingerprints, ranges, (), ranges if invalidation.change.is_forked else ()),
         ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
     ]

@@ -23,8 +23,8 @@ class RepairRequest(Struct, frozen=True):
     last_block: int = -1
     command_id: str = ""
     """Unique for each `chainfill repair`, and empty for an automatic repair, which may not remove rows."""
-    keeps_removed_sources: bool = False
-    """Set if it follows from the request for an object, which drops their rows once that object is lost."""
+    keeps_removed_sources: bool = True
+    """Only leaders of earlier builds read it. Without it, they delete the rows of removed sources."""
     fingerprint: str = ""
     """If set, the range is one of this source's `unchecked_blocks`, and names only its records."""
 

@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import RecordKind, SetUncheckedBlocks
+from chainfill.model.config.model import MAX_BLOCK
 
 
 def find_used_fingerprints(state: ChainState) -> set[str]:
@@ -20,11 +22,39 @@ def find_unused_fingerprints(state: ChainState) -> set[str]:
 
 def find_dependent_fingerprints(state: ChainState, fingerprints: Iterable[str]) -> set[str]:
     """Return `fingerprints`, and those of all sources whose children descend from their contracts."""
-    parents = _map_parent_fingerprints(state)
-    dependents = set(fingerprints)
-    while children := {key for key, value in parents.items() if value & dependents} - dependents:
-        dependents |= children
-    return dependents
+    roots = set(fingerprints)
+    return roots | _find_descendant_fingerprints(state, roots)
+
+
+def find_invalidated_fingerprints(state: ChainState, fingerprint: str) -> frozenset[str]:
+    """Return the sources that are fetched again after a change in the children of `fingerprint`."""
+    return frozenset(find_dependent_fingerprints(state, [fingerprint]) & find_used_fingerprints(state))
+
+
+def mark_removed_sources(
+    state: ChainState, fingerprints: Iterable[str], first_block: int, last_block: int
+) -> list[SetUncheckedBlocks]:
+    """Return the mutations that have the unused ones of `fingerprints` repaired when a config uses them.
+
+    Their children in these blocks have filtered all later rows of their descendants, which may be used
+    again under another parent.
+    """
+    unused = find_unused_fingerprints(state)
+    if not (marked := unused.intersection(fingerprints)):
+        return []
+    marks = [SetUncheckedBlocks(tuple(sorted(marked)), first_block, last_block)]
+    records = state.get_records(RecordKind.CHILDREN, first_block, last_block)
+    parents = marked.intersection(key for record in records for key in record.sources)
+    if descendants := unused & _find_descendant_fingerprints(state, parents):
+        marks.append(SetUncheckedBlocks(tuple(sorted(descendants)), first_block, MAX_BLOCK))
+    return marks
+
+
+def _find_descendant_fingerprints(state: ChainState, roots: set[str]) -> set[str]:
+    parents, descendants = _map_parent_fingerprints(state), set[str]()
+    while roots := {key for key, value in parents.items() if value & roots} - descendants:
+        descendants |= roots
+    return descendants
 
 
 def _map_parent_fingerprints(state: ChainState) -> dict[str, set[str]]:

@@ -99,7 +99,7 @@ class SuspectRanges:
         """Return the operations that move the watermark with the progress of the repairs."""
         saved = self._state.suspect_ranges
         ranges = set(saved.ranges)
-        prunes: Sequence[Operation] = []
+        marks: list[Operation] = []
         # The request that has found a changed creation above `end_block` ends without its other records.
         creations = self._list_deferred_ranges(
             SuspectRange(*blocks, is_incomplete=True) for blocks in self._tracker.list_creation_changes()
@@ -108,9 +108,8 @@ class SuspectRanges:
         for blocks in saved.ranges:
             if blocks not in due_ranges and not self._tracker.has_request(self._create_request(blocks)):
                 continue
-            # A log entry holds at most one `Prune`.
-            if self._get_first_pending_block(blocks) == MAX_BLOCK and not prunes:
-                prunes = self._tracker.finish_request(self._create_request(blocks))
+            if self._get_first_pending_block(blocks) == MAX_BLOCK:
+                marks += self._tracker.finish_request(self._create_request(blocks))
                 ranges.remove(blocks)
                 ranges.update(self._list_deferred_ranges([blocks]))
         # A new leader may repeat some work, which is no reason to lower the watermark.
@@ -119,7 +118,7 @@ class SuspectRanges:
         first_block = min([first_block, *(blocks.first_block for blocks in creations)])
         ranges.update(creations)
         update = SetSuspectRanges(frozenset(ranges), first_block, self._export_progress(ranges))
-        return [*prunes] if update == saved else [*prunes, update]
+        return marks if update == saved else [*marks, update]
 
     def handle_commit(self, operation: Operation) -> None:
         if isinstance(operation, SetSuspectRanges):

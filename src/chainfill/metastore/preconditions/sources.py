@@ -11,14 +11,14 @@ from chainfill.metastore.operations import (
     list_unclippable_records,
 )
 from chainfill.metastore.preconditions.pending_entry import Rejection
-from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_used_fingerprints
+from chainfill.metastore.source_dependencies import find_invalidated_fingerprints, find_used_fingerprints
 
 
 def check_invalidation(state: ChainState, invalidation: InvalidateSources) -> Rejection | None:
     change, fingerprints = invalidation.change, invalidation.fingerprints
     if state.is_abandoned(invalidation.branch_epoch, change.block_number):
         return Rejection(f"block {change.block_number} was rolled back already")
-    if fingerprints != find_dependent_fingerprints(state, [change.fingerprint]):
+    if fingerprints != find_invalidated_fingerprints(state, change.fingerprint):
         return Rejection(f"the sources are not those that depend on source {change.fingerprint}")
     straddling = find_straddling_records(state, fingerprints, change.block_number)
     expected = [(*_identify_rows(record), change.block_number - 1) for record in straddling]

@@ -145,7 +145,7 @@ class NumberingChecker:
 
     async def _repair_blocks(self, blocks: BlockSet) -> None:
         store, chain_key = self._replica.store, self._replica.chain_key
-        requests = [RepairRequest(chain_key, None, *item, keeps_removed_sources=True) for item in blocks]
+        requests = [RepairRequest(chain_key, None, *item) for item in blocks]
         for request in requests:
             logger.warning(
                 "The sources of chain %s have different log numberings in blocks %d to %d",

@@ -16,7 +16,7 @@ from chainfill.coordinator.record_prefixes import prepare_invalidation
 from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair, is_change_proven
+from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair
 from chainfill.metastore.preconditions import Rejection, build_entry
 from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
 from chainfill.metastore.repair_requests import RepairRequest
@@ -64,6 +64,7 @@ class RepairDriver:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repair_unfinalized_records())
             group.create_task(self._retry_after_losses())
+            group.create_task(self._tracker.lost_objects.watch_objects(self._blobs.objects))
             group.create_task(maintain_child_digests(self._state, self._committer, self._blobs))
             while True:
                 group.create_task((await self._jobs.get())())
@@ -76,14 +77,14 @@ class RepairDriver:
             logger.warning("Repairing %s of chain %s: %d records", subject, request.chain_key, len(records))
 
     async def finish_request(self, request: RepairRequest) -> bool:
-        """End `request` if it is complete, and drop what it could not repair. Return whether it has ended."""
+        """End `request` if it is complete, and mark what it could not repair. Return whether it has ended."""
 
-        def decide_prunes() -> list[Operation]:
+        def decide_marks() -> list[Operation]:
             # Checked again, since a config that was committed meanwhile may need more records.
             return [*self._tracker.finish_request(request)] if self._tracker.is_complete(request) else []
 
         if self._tracker.is_complete(request):
-            await self._committer.commit(decide_prunes)
+            await self._committer.commit(decide_marks)
         return not self._tracker.has_request(request)
 
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
@@ -162,28 +163,17 @@ class RepairDriver:
             return None
         if isinstance(entry := build_entry(self._state, [repair]), Rejection):
             return entry  # Rows that no second fetch has confirmed must not lower the watermark.
-        is_proven = is_change_proven(self._state.records[repair.replaced_id], repair)
         try:
-            if is_proven:
-                changes = repair.difference.changes
-                first_block = min(change.ancestor_block for change in changes) + 1
-                await self._drop_removed_sources(first_block, max(change.last_block for change in changes))
             if creation_changes:
-                await self._save_creation_changes(creation_changes, is_proven)
+                await self._save_creation_changes(creation_changes)
         except MetadataUnavailableError as error:
             return Rejection(str(error))
         return None
 
-    async def _drop_removed_sources(self, first_block: int, last_block: int) -> None:
-        if self._tracker.decide_prunes(first_block, last_block):
-            await self._committer.commit(partial(self._tracker.decide_prunes, first_block, last_block))
-
-    async def _save_creation_changes(
-        self, creation_changes: Iterable[tuple[int, int]], is_proven: bool
-    ) -> None:
+    async def _save_creation_changes(self, creation_changes: Iterable[tuple[int, int]]) -> None:
         """Saved before the commit, which removes the difference that names the blocks."""
         for blocks in creation_changes:
-            self._tracker.add_creation_change(*blocks, is_proven)
+            self._tracker.add_creation_change(*blocks)
         await self._save_progress()
 
     async def _invalidate_sources(
@@ -191,14 +181,12 @@ class RepairDriver:
     ) -> Rejection | None:
         blocks = change.block_number, change.block_number
         try:
-            if is_proven := change.description != LOST_CHILDREN_DESCRIPTION:
-                await self._drop_removed_sources(*blocks)
             invalidation = await prepare_invalidation(
                 self._state, self._blobs, self._fetch_block_hash, change, branch_epoch
             )
-            if is_proven:
+            if change.description != LOST_CHILDREN_DESCRIPTION:
                 self._tracker.add_creation_events(change)
-            await self._save_creation_changes([*creation_changes, blocks], is_proven)
+            await self._save_creation_changes([*creation_changes, blocks])
         except (RpcError, ObjectStoreError, MetadataUnavailableError) as error:
             logger.warning("Cannot discard the blocks from %d on: %s", change.block_number, error)
             return Rejection(str(error))

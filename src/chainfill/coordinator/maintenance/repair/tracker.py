@@ -12,16 +12,18 @@ Rules:
   it includes them all, and from that block on the watermark stays below the blocks that it has yet to fetch.
 - An operator's request is abandoned if it needs blocks that every endpoint has pruned.
 - A record is repaired if a definition needs some of its blocks. Otherwise it stays: its object may return.
+- Removed sources keep their rows. Those that may be wrong are marked, and repaired when they are used again.
 - A new leader continues a request from its `RepairProgress`.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
 
 from chainfill.coordinator.maintenance.repair.creation_changes import list_creation_keys
+from chainfill.coordinator.maintenance.repair.lost_objects import LostObjects
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import clear_checked_blocks
 from chainfill.metastore.assurance import BlockRange
 from chainfill.metastore.chain_state import ChainState
@@ -37,9 +39,9 @@ from chainfill.metastore.needed_blocks import find_last_needed_block, get_needed
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import (
-    find_dependent_fingerprints,
     find_unused_fingerprints,
     find_used_fingerprints,
+    mark_removed_sources,
 )
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
@@ -89,6 +91,7 @@ class RepairTracker:
         """The attempts that have sent their rows. Adopted, one would resend them as its own second fetch."""
         self.unsaved_requests: set[RepairRequest] = set()
         """Those that `add_creation_change` has started. The caller saves them and clears the set."""
+        self.lost_objects = LostObjects(state)
         self._state = state
         self._pending: dict[RepairRequest, Coverage] = {}
         self._failures: dict[str, _Failure] = {}
@@ -240,48 +243,29 @@ class RepairTracker:
                 first_blocks += (max(blocks[0], item.first_block) for item in records)
         return min(first_blocks)
 
-    def finish_request(self, request: RepairRequest) -> Sequence[Prune | SetUncheckedBlocks]:
-        """Forget `request`, and return the operations that drop or mark what it could not repair.
+    def finish_request(self, request: RepairRequest) -> list[SetUncheckedBlocks]:
+        """Forget `request`, and return the operations that mark the blocks which it could not repair.
 
-        No task can fetch a removed source, and a later config must not reuse its lost or wrong rows.
+        No task can fetch a removed source, and a later config must not serve its wrong rows.
         """
-        pending, unused = self._pending[request], find_unused_fingerprints(self._state)
+        state, pending = self._state, self._pending[request]
         self.cancel_request(request)
-        ranges = [
-            (key, *blocks)
-            for kind in RecordKind
-            for key in unused
-            for blocks in pending.get_blocks(kind, key)
-        ]
-        if request.keeps_removed_sources:
-            marks = [SetUncheckedBlocks((key,), first, last) for key, first, last in sorted(set(ranges))]
-            return clear_checked_blocks(self._state, request) + marks
-        fingerprints = frozenset(key for key, _, _ in ranges)
-        first_block = min((first for _, first, _ in ranges), default=MAX_BLOCK)
-        if request.object_key is None:
-            return self._build_prunes(fingerprints, first_block)
-        return [Prune(fingerprints, first_block, max(last for _, _, last in ranges))] if ranges else []
-
-    def decide_prunes(self, first_block: int, last_block: int) -> list[Prune]:
-        """Return the operation that drops the removed sources of blocks whose saved rows were wrong.
-
-        Commit it before the correction, or a config that uses them again would undo that.
-        """
-        state = self._state
-        records = (item for kind in RecordKind for item in state.get_records(kind, first_block, last_block))
-        return self._build_prunes((key for record in records for key in record.sources), first_block)
-
-    def _build_prunes(self, fingerprints: Iterable[str], first_block: int) -> list[Prune]:
-        # Their children may be wrong too, and have filtered all later rows.
-        unused = find_unused_fingerprints(self._state) & find_dependent_fingerprints(
-            self._state, fingerprints
-        )
-        records = (item for kind in RecordKind for item in self._state.get_records(kind, first_block))
-        has_rows = unused and any(not unused.isdisjoint(record.sources) for record in records)
-        return [Prune(frozenset(unused), first_block)] if has_rows else []
+        if request.object_key is not None:
+            self.lost_objects.add_object(request.object_key)
+            return []
+        fingerprints_by_range: defaultdict[BlockRange, set[str]] = defaultdict(set)
+        for kind, fingerprint in product(RecordKind, find_unused_fingerprints(state)):
+            for blocks in pending.get_blocks(kind, fingerprint):
+                fingerprints_by_range[blocks].add(fingerprint)
+        marks = clear_checked_blocks(state, request)
+        for blocks, fingerprints in sorted(fingerprints_by_range.items()):
+            marks += mark_removed_sources(state, fingerprints, *blocks)
+        return marks
 
     def is_pending(self, record: ManifestEntry) -> bool:
-        return any(pending.overlaps(record) for pending in self._pending.values())
+        """Tell whether `record` waits for its repair, or for the return of its object."""
+        is_requested = any(pending.overlaps(record) for pending in self._pending.values())
+        return is_requested or self.lost_objects.has_record(record)
 
     def has_pending_command(self, first_block: int, last_block: int) -> bool:
         """Tell whether an operator's request has yet to fetch some of these blocks."""
@@ -444,11 +428,8 @@ class RepairTracker:
             if not request.first_block <= change.block_number <= request.last_block:
                 self._add_event_block(request, fingerprint, change.block_number)
 
-    def add_creation_change(self, first_block: int, last_block: int, is_proven: bool = False) -> None:
-        """Call, and save the progress, before a commit changes creation events or children of the blocks.
-
-        Without `is_proven`, the change may only be presumed, because the stored rows cannot be read.
-        """
+    def add_creation_change(self, first_block: int, last_block: int) -> None:
+        """Call, and save the progress, before a commit changes creation events or children of the blocks."""
         state = self._state
         records = [item for kind in RecordKind for item in state.get_records(kind, first_block, last_block)]
         requests = [key for key, pending in self._pending.items() if any(map(pending.overlaps, records))]
@@ -456,9 +437,7 @@ class RepairTracker:
         if requests and not range_requests:
             # The request for an object ends with that object, before the other records are repaired.
             range_requests.append(
-                request := RepairRequest(
-                    requests[0].chain_key, None, first_block, last_block, keeps_removed_sources=not is_proven
-                )
+                request := RepairRequest(requests[0].chain_key, None, first_block, last_block)
             )
             self.add_request(request)
             self.unsaved_requests.add(request)

@@ -9,7 +9,7 @@ from chainfill.model.config.model import MAX_BLOCK
 def list_check_requests(chain_key: str, state: ChainState) -> list[RepairRequest]:
     """Return a request for the lowest unchecked range of each source in use."""
     return [
-        RepairRequest(chain_key, None, *ranges[0], keeps_removed_sources=True, fingerprint=fingerprint)
+        RepairRequest(chain_key, None, *ranges[0], fingerprint=fingerprint)
         for fingerprint, ranges in state.unchecked_blocks.items()
         if ranges[0][0] <= _get_last_used_block(state, fingerprint)
     ]

@@ -1,0 +1,136 @@
+"""No repair deletes the rows of a removed source, and none of its suspect rows are served unrepaired."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from chainfill.coordinator.maintenance.compaction import MergePlanner
+from chainfill.coordinator.maintenance.repair.lost_objects import PASS_INTERVAL_SECONDS
+from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
+from chainfill.metastore.manifest import Change, ChangeReason
+from chainfill.metastore.operations import (
+    ChildSetChange,
+    FetchContext,
+    InvalidateSources,
+    RecordDifference,
+    Repair,
+    build_mutations,
+)
+from chainfill.metastore.preconditions import Rejection, build_entry
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.source_dependencies import find_invalidated_fingerprints
+from chainfill.storage import MissingObjectError
+from tests.coordinator.model import CONFIG, DEFINITION
+from tests.coordinator.test_repair_tracker import (
+    activate_definition,
+    build_definition,
+    list_target_ids,
+    repair_unchecked_blocks,
+)
+from tests.coordinator.test_unneeded_blocks import CHILDREN, EVENTS, build_record, create_state, lose_object
+from tests.query.stored_chain import parse_definition
+
+ROOT, CHILD, GRANDCHILD = (source.fingerprint for source in DEFINITION.sources)
+SOURCES = CONFIG[CONFIG.index("[sources.Root]") :]
+
+
+def create_reduced_state(first_removed_name):
+    """The sources from `first_removed_name` on are removed. Each kind has records of blocks 0-9 and 10-19."""
+    records = [
+        build_record(f"{kind.name} {first_block}", kind, first_block, first_block + 9, mask)
+        for kind, mask in ((EVENTS, 0b111), (CHILDREN, 0b110))
+        for first_block in (0, 10)
+    ]
+    state, kept = create_state(DEFINITION, records), SOURCES.partition(f"[sources.{first_removed_name}]")[0]
+    activate_definition(state, parse_definition(kept) if kept else build_definition("Other"))
+    return state
+
+
+def count_rows(state, fingerprint):
+    records = (record for record in state.records.values() if fingerprint in record.sources)
+    return sum(record.count_source_rows(fingerprint) for record in records)
+
+
+@pytest.mark.parametrize("key", ["EVENTS 0", "CHILDREN 0"])
+def test_removed_sources_return_with_the_volume_of_a_lost_object(key):
+    state = create_reduced_state("Root")
+
+    lose_object(state, key)
+
+    activate_definition(state, DEFINITION)
+    assert state.get_watermark(state.definition) == 19
+
+
+@pytest.mark.parametrize("command_id", ["", "command"])
+def test_repair_of_a_range_marks_removed_sources_and_keeps_their_rows(command_id):
+    state = create_reduced_state("Child")
+    (tracker := RepairTracker(state)).add_request(request := RepairRequest("test", None, 5, 6, command_id))
+    for record_id in list_target_ids(tracker):
+        tracker.start_attempt("attempt", record := state.records[record_id])
+        tracker.record_success(tracker.attempts.pop("attempt"), record.remove_sources({CHILD, GRANDCHILD}))
+    assert tracker.is_complete(request)
+
+    state.apply(state.sequence + 1, tracker.finish_request(request))
+
+    assert (count_rows(state, CHILD), count_rows(state, GRANDCHILD)) == (8, 8)
+    assert state.unchecked_blocks == {CHILD: ((5, 6),), GRANDCHILD: ((5, 19),)}
+    activate_definition(state, DEFINITION)
+    assert state.get_watermark(state.definition) == 4
+    repair_unchecked_blocks(state)
+    assert state.get_watermark(state.definition) == 19
+
+
+def test_corrected_rows_mark_removed_sources_in_the_same_entry():
+    state = create_reduced_state("Child")
+    fetched = replace(state.records["EVENTS 0"].remove_sources({CHILD, GRANDCHILD}), id="fetched")
+    difference = RecordDifference((Change(ChangeReason.REPAIR, 4, 5, frozenset([ROOT])),))
+    repair = Repair(fetched, FetchContext(state.definition.version, 0, 19), "EVENTS 0", difference)
+
+    state.apply(state.sequence + 1, build_mutations(state, repair))
+
+    assert (count_rows(state, CHILD), count_rows(state, GRANDCHILD)) == (8, 8)
+    assert state.unchecked_blocks == {CHILD: ((5, 5),), GRANDCHILD: ((5, 19),)}
+
+
+def test_changed_child_discards_only_the_sources_that_are_fetched_again():
+    state = create_reduced_state("Grandchild")
+    change = ChildSetChange(CHILD, 10, "")
+    invalidation = InvalidateSources(change, 0, find_invalidated_fingerprints(state, CHILD), (), 0.0)
+    assert not isinstance(build_entry(state, [invalidation]), Rejection)
+
+    state.apply(state.sequence + 1, build_mutations(state, invalidation))
+
+    assert (count_rows(state, CHILD), count_rows(state, GRANDCHILD)) == (4, 8)
+    assert state.unchecked_blocks == {GRANDCHILD: ((10, 19),)}
+
+
+def test_lost_record_is_not_merged_while_no_config_needs_it():
+    state = create_reduced_state("Root")
+    state.records["EVENTS 0"] = lost = replace(state.records["EVENTS 0"], void_row_count=1)
+    assert MergePlanner(state, RepairTracker(state).is_pending, 0).plan_merge(False, 0) == [lost]
+
+    tracker = lose_object(state, "EVENTS 0")
+
+    assert MergePlanner(state, tracker.is_pending, 0).plan_merge(False, 0) is None
+    assert not tracker.has_requests
+    activate_definition(state, DEFINITION)
+    assert not tracker.is_pending(lost)
+
+
+def test_lost_object_is_forgotten_when_it_returns(virtual_loop):
+    state, objects = create_reduced_state("Root"), AsyncMock()
+    lost_objects = lose_object(state, "EVENTS 10").lost_objects
+
+    async def check_passes():
+        task = asyncio.create_task(lost_objects.watch_objects(objects))
+        objects.verify_blob.side_effect = MissingObjectError("EVENTS 10")
+        await asyncio.sleep(2.5 * PASS_INTERVAL_SECONDS)
+        assert lost_objects.get_first_block(ROOT) == 10
+        objects.verify_blob.side_effect = None
+        await asyncio.sleep(PASS_INTERVAL_SECONDS)
+        assert lost_objects.get_first_block(ROOT) > 19
+        task.cancel()
+
+    virtual_loop.run_until_complete(check_passes())
