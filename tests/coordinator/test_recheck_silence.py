@@ -1,9 +1,12 @@
 """Only an endpoint's own fault ends the wait for its recheck, also once the other one has finished."""
 
+import itertools
+import math
+
 import pytest
 
+from chainfill.coordinator.maintenance.verification.passes import SILENCE_SECONDS
 from tests.coordinator.test_verification_planner import DEAD, FAST, LAST_BLOCK, World
-from tests.harness.known_issues import check_expected, mark_known_issue
 
 STORAGE_ERROR = "object a: no storage node answers"
 
@@ -54,16 +57,37 @@ def test_outage_of_all_endpoints_is_no_silence(world):
     assert_awaited(world, 120)
 
 
-@mark_known_issue("The finished endpoint has no task that could fail too")
-def test_outage_of_the_workers_network_is_no_silence(world):
-    """The leader's polls succeed, so both endpoints stay healthy."""
+@pytest.mark.parametrize("idle_seconds", [0, 30], ids=["reporting", "without_progress"])
+def test_outage_of_the_workers_network_is_no_silence(world, idle_seconds):
+    """The finished endpoint has no task that could fail too."""
     assert {lease.task.endpoint_index for lease in world.planner.leases.values()} == {1}
-    world.speeds = [DEAD, DEAD]
+    world.advance_task = lambda lease: None
+    assert_awaited(world, idle_seconds)
+    del world.advance_task
+    speeds, start_time = world.speeds, world.now
+    world.speeds, world.get_response_age = [DEAD, DEAD], lambda node: world.now - start_time
 
-    world.run_for(30)
+    assert_awaited(world, 120)
 
-    block_count = world.rechecked_block + 1 - world.compared_counts[1]
-    check_expected(block_count <= 0, f"{block_count} blocks count as rechecked without endpoint 1")
+    assert world.planner.list_probed_nodes()
+    world.speeds, world.get_response_age = speeds, lambda node: 0.0
+    assert_awaited(world, 200)
+    assert world.rechecked_block == LAST_BLOCK
+
+
+def test_endpoint_is_silent_once_any_node_that_has_failed_on_it_gets_a_response(world):
+    """Each retry goes to another node, and most of them have not been probed yet."""
+    nodes = map(str, itertools.count())
+
+    def advance_task(lease):
+        lease.node = next(nodes)
+        World.advance_task(world, lease)
+
+    world.speeds, world.advance_task = [FAST, DEAD], advance_task
+    world.get_response_age = lambda node: 2.0 if node == "0" else math.inf
+    world.run_for(SILENCE_SECONDS + 1)
+    assert world.rechecked_block == LAST_BLOCK
+    assert not world.planner.list_probed_nodes()
 
 
 def test_blocks_of_an_unreadable_segment_stay_awaited(world):

@@ -67,6 +67,7 @@ class World:
         self.worker_count, self.limits = 1, [EndpointLimits()] * len(speeds)
         self.tasks, self.compared_counts = [], [0] * len(speeds)
         self.edit_report, self.unhealthy_indexes = lambda report: None, set()
+        self.get_response_age = lambda node: 0.0
         self.fail_over()
 
     def fail_over(self):
@@ -101,7 +102,9 @@ class World:
                 )
             ]
             planner.observe_load(
-                VerificationLoad(self.has_other_work, True, self.worker_count, statuses),
+                VerificationLoad(
+                    self.has_other_work, True, self.worker_count, statuses, self.get_response_age
+                ),
                 self.now,
             )
             for task_id in planner.find_obsolete_tasks():

@@ -16,6 +16,9 @@ from chainfill.coordinator.maintenance.verification import planner
 from chainfill.metastore.connect import create_metadata_store, open_metadata_store
 from chainfill.model.config import load_config
 from chainfill.query import warm_up as query_warm_up
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.transport.http import RpcTransport, TransportError
 from chainfill.runtime.files import clear_directory, create_directory
 from chainfill.supervisor import supervisor
 from chainfill.supervisor.data_directory import read_store_locations
@@ -85,6 +88,21 @@ def prepare_process(recheck_delay):
     server.warm_up = lambda: None
     sqlite3.connect = _connect_without_sync
     os.fsync = os.fdatasync = lambda _: None
+
+
+def patch_worker_transport(outage, get_seconds):
+    """Return a context in which workers have the `WorkerOutage`, by the clock `get_seconds`."""
+
+    class FailingTransport(RpcTransport):
+        async def post(self, endpoint, body, timeout, *arguments, **options):
+            if not 0 <= get_seconds() - outage.start_seconds < outage.seconds:
+                return await super().post(endpoint, body, timeout, *arguments, **options)
+            if not outage.is_hanging:
+                raise TransportError(Failure(Outcome.UNAVAILABLE, "connection failed: no route to host"))
+            await asyncio.sleep(timeout)
+            raise TransportError(Failure(Outcome.TIMEOUT, "the request timed out"))
+
+    return mock.patch("chainfill.worker.service.RpcTransport", FailingTransport)
 
 
 async def run_deployment(config_path, data_directory, port, worker_count=1):

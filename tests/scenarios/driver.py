@@ -15,7 +15,7 @@ from eth_hash.auto import keccak
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.ports import PortRange
 from tests.scenarios.chain import CREATION_EVENT, EVENT, FACTORY, OWN, SECOND, TOPIC, ChainData
-from tests.scenarios.deployment import run_deployment, run_repair
+from tests.scenarios.deployment import patch_worker_transport, run_deployment, run_repair
 from tests.scenarios.faults import Stage
 from tests.scenarios.portal import Portal
 from tests.scenarios.provider import Provider, Timeline
@@ -306,6 +306,10 @@ class ScenarioRun:
                     access_log=None
                 )
                 self._portal_url = str(portal_server.make_url("/datasets/test"))
+            if outage := self._scenario.worker_outage:
+                self._stack.enter_context(
+                    patch_worker_transport(outage, lambda: time.monotonic() - self._timeline.start_time)
+                )
             session = await self._stack.enter_async_context(aiohttp.ClientSession())
             events = [event for event in self._data.events if event[0] >= self._scenario.start_block]
             assert events, "the chain has no event"

@@ -57,6 +57,16 @@ class Endpoint:
 
 
 @dataclass(frozen=True)
+class WorkerOutage:
+    """The worker reaches no endpoint, while the leader does. `start_seconds` counts from the last stage."""
+
+    start_seconds: float
+    seconds: float
+    is_hanging: bool
+    """Its requests time out. Otherwise they fail at once."""
+
+
+@dataclass(frozen=True)
 class Scenario:
     name: str
     expected: frozenset[Outcome]
@@ -85,6 +95,7 @@ class Scenario:
     """After that catch-up has begun, or else the backfill, the indexer is restarted after each of these."""
     repair_delay: float | None = None
     """An operator repairs the whole chain this long after the start of the last stage."""
+    worker_outage: WorkerOutage | None = None
     min_hold_seconds: float = 0
     """An outcome must last this long, since a fault begins after the watermark has reached the head."""
     max_lag_blocks: int | None = None

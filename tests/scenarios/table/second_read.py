@@ -25,7 +25,16 @@ from tests.scenarios.faults import (
     cap_results,
     match_all,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.scenario import (
+    EXACT,
+    RECHECKED,
+    STALLED,
+    WITH_ROOT,
+    WITHOUT_ROOT,
+    Endpoint,
+    Scenario,
+    WorkerOutage,
+)
 from tests.scenarios.table.common import format_foreign_hash, omit_across, omit_blocks
 
 RARE_BLOCKS = [1_450]
@@ -57,7 +66,31 @@ def fail_at_block(number, seconds):
     return Reply(INTERNAL_ERROR, Route.BLOCKS, has_failed)
 
 
+def build_worker_outage_row(outage, rate):
+    """The faulty endpoint has finished its recheck before `outage`, and the honest one has not."""
+    last_block = 1_000 * rate
+    number, verb = last_block - 1_550, "hang" if outage.is_hanging else "fail"
+    return Scenario(
+        f"requests_of_the_workers_{verb}_for_{outage.seconds}_seconds_at_{rate}_calls_a_second",
+        EXACT,
+        [omit_blocks([number]), Reply([], Route.RECEIPTS, lambda call: call.block == number), RANGE_CAP],
+        Chain(last_block, own=[20, number, last_block - 200], other=Scattered(50)),
+        variants=WITH_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        other_endpoints=[Endpoint(RANGE_CAP, max_requests_per_second=rate, **NO_BLOCK_CHECK)],
+        chain_options=RECHECK_REQUIRED,
+        worker_outage=outage,
+        timeout_seconds=600,
+    )
+
+
 ROWS = [
+    *(
+        build_worker_outage_row(WorkerOutage(30, seconds, is_hanging), rate)
+        for is_hanging in (False, True)
+        # At the lower rate, the outage comes during the honest endpoint's admission.
+        for seconds, rate in ((30, 5), (30, 20), (100, 20))
+    ),
     *(
         Scenario(
             f"added_honest_endpoint_{name}",

@@ -449,7 +449,9 @@ class Dispatcher:
             nodes += itertools.islice(
                 (node for node in sessions if node not in suspects), MAX_WITNESS_NODE_COUNT
             )
-        for node in nodes:
+        stuck_nodes = served.chain.verification.planner.list_probed_nodes()
+        nodes += itertools.islice(filter(sessions.__contains__, stuck_nodes), MAX_WITNESS_NODE_COUNT)
+        for node in dict.fromkeys(nodes):
             served.workers.send_task(sessions[node][-1], partial(send_request, sessions[node][-1]))
 
     def _move_unreachable_tasks(self, served: _ServedChain) -> None:

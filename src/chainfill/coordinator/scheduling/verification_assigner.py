@@ -73,6 +73,7 @@ class VerificationAssigner:
             if (session := self._find_session()) is None or (task := self._planner.lease_task()) is None:
                 return False
             self._owners[task.id], session.verification_chains[task.id] = session, self._chain.key
+            self._planner.leases[task.id].node = session.node
             self._workers.pool.update_session(session)
             child_record_count += self._workers.send_task(session, partial(self._send_task, task.id))
             if child_record_count >= MAX_CHILD_RECORDS_PER_TICK:

@@ -140,6 +140,14 @@ class LocalPermitSource:
         """Return the nodes whose calls have been failing for a while."""
         return self.reachability[chain].list_suspect_nodes(self._loop.time())
 
+    def get_response_age(self, chain: str, node: str) -> float:
+        """Return the seconds since any endpoint has answered a call of `node`."""
+        return self._loop.time() - self.reachability[chain].response_times.get(node, -math.inf)
+
+    def get_failure_age(self, chain: str, endpoint_index: int) -> float:
+        """Return the seconds since the start of the endpoint's latest failed request."""
+        return self._loop.time() - self._pool.get_failed_grant_time(chain, endpoint_index)
+
     def get_node_pause_seconds(self, chain: str, node: str) -> float:
         """Return how long the requests of `node` must wait before they are enqueued."""
         return self.reachability[chain].get_pause_seconds(node, self._loop.time())

@@ -343,6 +343,9 @@ class EndpointPool:
     def list_trust_states(self, chain_name: str) -> list[EndpointOmissionStats]:
         return [state.trust for state in self._chains[chain_name].endpoints]
 
+    def get_failed_grant_time(self, chain_name: str, endpoint_index: int) -> float:
+        return self._chains[chain_name].endpoints[endpoint_index].failed_grant_time
+
     def describe_endpoints(self, chain_name: str) -> list[EndpointStatus]:
         return [state.describe() for state in self._chains[chain_name].endpoints]
 

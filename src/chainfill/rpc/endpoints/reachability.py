@@ -50,6 +50,8 @@ class Reachability:
         self._refusals: dict[str, _Refusals] = {}
         """By node."""
         self._cut_off_nodes: set[str] = set()
+        self.response_times: dict[str, float] = {}
+        """By node, when any endpoint last answered one of its calls."""
 
     def record_report(self, node: str, report: ExchangeReport, now: float) -> None:
         is_cancelled = report.outcome is Outcome.CANCELLED
@@ -70,6 +72,7 @@ class Reachability:
         for refusals in self._refusals.values():
             refusals.peer_times.pop(node, None)
         if report.refused_count < report.call_count:
+            self.response_times[node] = now
             self._refusals.pop(node, None)
             self._cut_off_nodes.discard(node)
             return
@@ -82,6 +85,7 @@ class Reachability:
         if report.outcome is Outcome.CANCELLED or report.failed_count >= report.call_count:
             self._outages.setdefault(node, _Outage(now, now)).failure_time = now
         else:
+            self.response_times[node] = now
             self._outages.pop(node, None)
             self._refusals.pop(node, None)
             self._cut_off_nodes.discard(node)

@@ -77,6 +77,8 @@ class EndpointState:
         self.profile: ChainProfile | None = None
         self.call_counts: Counter[tuple[str, CallPurpose]] = Counter()
         self.has_alternative = self.has_untimed_peer = False
+        self.failed_grant_time = -math.inf
+        """Of the latest request whose failure has counted against its health."""
         self.exclusion_reason: str | None = None
         self.mismatch: str | None = None
         """How it has contradicted the stored branch. The next leader's network guard starts from this."""
@@ -403,6 +405,7 @@ class EndpointState:
         is_conclusive = has_never_answered or report.outcome is Outcome.QUOTA_EXCEEDED
         self._failure_count += UNHEALTHY_FAILURE_COUNT if is_conclusive else 1
         self._has_failed_query |= report.query is not None
+        self.failed_grant_time = max(self.failed_grant_time, grant.time)
         if not self.is_healthy:
             self._retry_time = now + self.get_backoff()
 

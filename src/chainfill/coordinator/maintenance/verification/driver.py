@@ -96,6 +96,8 @@ class VerificationDriver:
             permits.has_spare_rate(name),
             worker_count,
             permits.describe_endpoints(name),
+            partial(permits.get_response_age, name),
+            partial(permits.get_failure_age, name),
         )
         self.planner.observe_load(load, permits.read_lease_clock())
 

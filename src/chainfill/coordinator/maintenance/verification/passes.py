@@ -27,6 +27,8 @@ SILENCE_SECONDS = 20.0
 AWAITED_RETRY_SECONDS = 4.0
 """Until then it is tried this often, so that only its own fault can end the wait."""
 STUCK_SECONDS = 5.0
+UNANSWERED_SECONDS = 10.0
+"""The nodes of a stuck pass call all endpoints. If none answers for this long, the fault is the nodes'."""
 SLOW_SPEED_SHARE = 1 / 8
 SLOW_WAIT_SECONDS = 30.0
 """A warning names an endpoint with less than that share of the fastest one's speed, if it needs this long."""
@@ -46,11 +48,17 @@ class Pass:
     endpoint_index: int
     name: str
     task_count: int = 0
+    failed_nodes: set[str] = field(default_factory=set)
+    """Its tasks have failed on these since it has last compared blocks."""
     call_weight: float = 0.0
     block_count: int = 0
     busy_seconds: float = 0.0
     silent_seconds: float = 0.0
     """For how long it has had work and has compared none of it, while no fault of the cluster has shown."""
+    is_silent: bool = False
+    """Whether the level is raised without this pass."""
+    outage_age: float = math.inf
+    """The seconds since its nodes last reached no endpoint."""
     tail: tuple[int, float] = MAX_BLOCK, -math.inf
     """The highest block that could be verified when the pass last reached it, and that time."""
     history_end: int = MAX_BLOCK
@@ -81,6 +89,8 @@ class Pass:
     _stuck_seconds: float = 0.0
     _has_endpoint_failed: bool = False
     """During `silent_seconds`. A task that merely hangs may be waiting for the storage nodes."""
+    _failed_seconds: float = 0.0
+    """For how long its endpoint has been failing or unhealthy without interruption."""
     _awaited_block: tuple[int, float] = -1, -math.inf
     """A block that its endpoint has trailed, and since when."""
     _trailed_blocks: tuple[tuple[int, int], ...] = ()
@@ -110,13 +120,14 @@ class Pass:
         return BlockSet([*failed, *self._trailed_blocks])
 
     @property
-    def is_silent(self) -> bool:
-        """Whether the level is raised without this pass."""
-        return self.silent_seconds > SILENCE_SECONDS and self._has_endpoint_failed
-
-    @property
     def is_stuck(self) -> bool:
         return self._stuck_seconds > STUCK_SECONDS
+
+    @property
+    def needs_probe(self) -> bool:
+        """Whether its silence depends on the responses that its nodes get from any endpoint."""
+        is_calling = bool(self.task_count or self.is_failing) and not self.is_unavailable
+        return is_calling and self.is_stuck and not self.is_silent
 
     def is_slow(self, remaining_block_count: int, highest_speed: float) -> bool:
         return (
@@ -136,7 +147,8 @@ class Pass:
     def end_silence(self) -> None:
         """Its endpoint has compared other blocks. That shows nothing about those that it is waiting for."""
         if not (self.task_count or self.is_unavailable or self.is_failing):
-            self.silent_seconds, self._stuck_seconds, self._has_endpoint_failed = 0.0, 0.0, False
+            self._stuck_seconds = 0.0
+            self._restart_silence()
 
     def record_no_work(self) -> None:
         """The blocks on which it has failed have got their level without it."""
@@ -145,16 +157,31 @@ class Pass:
 
     def record_elapsed_time(self, seconds: float, counts_silence: bool, is_healthy: bool) -> None:
         self.busy_seconds += seconds * bool(self.task_count)
+        self.outage_age += seconds
         if self.task_count or self.is_unavailable or self.is_failing:
             self._stuck_seconds += seconds
             self.silent_seconds += seconds * counts_silence
-            self._has_endpoint_failed |= self.is_unavailable or not is_healthy
+            self._has_endpoint_failed |= self.is_unavailable
+            has_failed = self._has_endpoint_failed or not is_healthy
+            self._failed_seconds = self._failed_seconds + seconds if has_failed else 0.0
+
+    def decide_silence(self, response_age: float | None) -> None:
+        """`response_age` is the seconds since any endpoint has answered its nodes. None if it has no node.
+
+        A failure counts against the endpoint only once a later call of those nodes has got a response.
+        """
+        if response_age is not None and min(response_age, self._stuck_seconds) > UNANSWERED_SECONDS:
+            self.record_internal_failure(0, MAX_BLOCK)
+            # Deferred blocks would get no attempt in the `SILENCE_SECONDS` after the outage.
+            self.deferred, self._deferral_count, self.outage_age = BlockSet(), 0, 0.0
+        has_evidence = self._failed_seconds > (response_age or 0.0) + MIN_RETRY_SECONDS
+        self.is_silent |= has_evidence and self.silent_seconds > SILENCE_SECONDS
 
     def record_internal_failure(self, first_block: int, last_block: int) -> None:
         """A task has left these blocks because of its worker or the storage. Earlier evidence still holds."""
         self._retried.remove(first_block, last_block)
         if not self.is_silent:
-            self.silent_seconds, self._has_endpoint_failed = 0.0, False
+            self._restart_silence()
 
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
         self.call_weight += report.call_weight
@@ -177,13 +204,15 @@ class Pass:
         reason = report.unproven_reason if is_proof_required else "no read has the stored logs"
         for first_block, last_block in failed:
             self._defer_blocks(first_block, last_block, reason or "it is not proven", now)
-        self._has_endpoint_failed = failed == [blocks]
         if failed == [blocks]:
+            self._has_endpoint_failed = True
             self._back_off(now)
         else:
             self.block_count += blocks[1] - blocks[0] + 1
-            self.silent_seconds, self._stuck_seconds, self._failure_count = 0.0, 0.0, 0
+            self._stuck_seconds, self._failure_count = 0.0, 0
+            self._restart_silence()
             self._deferral_count *= bool(self._retried)
+            self.failed_nodes.clear()
 
     def record_failure(self, first_block: int, last_block: int, reason: str, now: float) -> None:
         """A task has left these blocks. Ever more of them are skipped, as a pruned range needs."""
@@ -214,6 +243,10 @@ class Pass:
 
     def find_failure(self, block_number: int) -> str | None:
         return next((reason for blocks, reason in reversed(self.failures) if block_number in blocks), None)
+
+    def _restart_silence(self) -> None:
+        self.silent_seconds = self._failed_seconds = 0.0
+        self.is_silent = self._has_endpoint_failed = False
 
     def _back_off(self, now: float) -> None:
         is_awaited = self.method is VerificationMethod.RECHECK and not self.is_silent

@@ -91,6 +91,8 @@ RANGES_PER_SCAN_STEP, SCAN_STEP_SECONDS = 100, 0.02
 """A scan of all leases and marks is used for this long, so scans take a fixed share of the leader's time."""
 MAX_BACKGROUND_TASK_COUNT = 256
 """Of one pass. Each of their calls costs the leader a round trip, while it also follows the head."""
+MAX_RESPONSE_AGE_SECONDS = 3.0
+"""A node with a more recent response needs no probe."""
 GAP_EDGE_BLOCKS = 8
 MAX_GAP_COUNT = 1024
 MAX_REPAIRED_BLOCKS = 64
@@ -106,6 +108,10 @@ class VerificationLoad(NamedTuple):
     has_spare_rate: bool
     worker_count: int
     endpoints: Sequence[EndpointStatus]
+    get_response_age: Callable[[str], float] = lambda _: 0.0
+    """Takes a node, and returns the seconds since any endpoint has answered it."""
+    get_failure_age: Callable[[int], float] = lambda _: 0.0
+    """Takes an endpoint index, and returns the seconds since the start of its latest failed request."""
 
 
 @dataclass
@@ -116,6 +122,8 @@ class VerificationLease:
     """None for a repair."""
     sequence: int
     next_block: int
+    node: str = ""
+    """Of its worker."""
     is_tail: bool = False
     wrong_blocks: set[int] = field(default_factory=set)
     """The task repairs them."""
@@ -195,7 +203,10 @@ class VerificationPlanner:
         )
         counts_silence = not (self._waits_for_fetch or is_shared_fault)
         for item, status in zip(self.rechecks, load.endpoints, strict=False):
-            item.record_elapsed_time(seconds, counts_silence, status.is_healthy)
+            # The failures of an outage of the workers leave an endpoint unhealthy for a while.
+            is_healthy = status.is_healthy or load.get_failure_age(item.endpoint_index) > item.outage_age
+            item.record_elapsed_time(seconds, counts_silence, is_healthy)
+            item.decide_silence(min(map(load.get_response_age, self._list_stuck_nodes(item)), default=None))
         for item in self.rechecks if len(self.rechecks) > 1 and self._state.definitions else ():
             last_block = max(map(self.get_last_block, self._state.definitions))
             item.record_served_block(self._find_served_block(item, last_block), last_block, now)
@@ -309,6 +320,7 @@ class VerificationPlanner:
                 own_pass.tail = task.last_block, self._now
                 own_pass.history_end = min(own_pass.history_end, task.last_block)
         elif error is not None and not (lease.is_void or lease.wrong_blocks):
+            own_pass.failed_nodes.add(lease.node)
             own_pass.record_failure(lease.next_block, task.last_block, error, self._now)
         elif (
             error is None and lease.next_block == task.first_block
@@ -370,6 +382,15 @@ class VerificationPlanner:
                 and not lease.own_pass.is_failing
             ):
                 self.rechecks[lease.own_pass.endpoint_index].end_silence()
+
+    def list_probed_nodes(self) -> list[str]:
+        """Return the nodes that must call all endpoints, since a finished recheck makes no call."""
+        return [
+            node
+            for nodes in map(self._list_stuck_nodes, self.rechecks)
+            if all(self._load.get_response_age(node) > MAX_RESPONSE_AGE_SECONDS for node in nodes)
+            for node in nodes
+        ]
 
     def list_slow_rechecks(self) -> list[Pass]:
         """The level waits for them far longer than for the others."""
@@ -433,6 +454,13 @@ class VerificationPlanner:
     def _get_expiry_time(self, range_count: int) -> float:
         step_count = range_count // RANGES_PER_SCAN_STEP
         return self._now + step_count * SCAN_STEP_SECONDS if step_count else -math.inf
+
+    def _list_stuck_nodes(self, own_pass: Pass) -> list[str]:
+        """Return the nodes whose own network may be the cause of the recheck's silence."""
+        if not own_pass.needs_probe or len(self.rechecks) == 1:
+            return []
+        leased = (lease.node for lease in self.leases.values() if lease.own_pass is own_pass)
+        return sorted(own_pass.failed_nodes.union(leased))
 
     def _is_replaced(self, own_pass: Pass) -> bool:
         """Tell whether no range query of a recheck's endpoint works, and another endpoint has its blocks."""
