@@ -16,6 +16,8 @@
 
 **Cost.** Such a pair takes a header for each block with events, instead of for the blocks of one endpoint. The watermark does not wait for those. The row took 1,400 calls instead of 1,205.
 
-**What remains.** The comparison is left out where it would take a header for each block of the history: with a portal, for an added endpoint, and for blocks that were saved under `"fetched"`.
+**What remains.** The comparison is left out where it would take a header for each block of the history: for an added endpoint, and for blocks that were saved under `"fetched"`.
+The second is every store of 0.2.0, whose upgrade would wait for a header of each block with events. Its expected failure is the row `second_read/raised_level_corrects_a_timestamp_beside_logs_without_one`.
+[A portal](bug-portal-timestamp-unconfirmed.md) was left out too.
 
 **Tests.** The rows `second_read/timestamps_are_wrong_beside_logs_without_one*`, which had 17 and 14 wrong blocks.

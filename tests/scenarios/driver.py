@@ -5,7 +5,7 @@ import json
 import re
 import time
 from contextlib import AsyncExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import aiohttp
 import msgspec
@@ -194,7 +194,10 @@ class ScenarioRun:
         entries = zip(self._urls, self._endpoints, strict=True)
         entries = [(url, endpoint) for url, endpoint in entries if is_restarted or not endpoint.is_added]
         path = self._directory / "chainfill.toml"
-        path.write_text(format_config(self._scenario, entries, self._portal_url))
+        scenario = self._scenario
+        if not is_restarted and scenario.first_chain_options is not None:
+            scenario = replace(scenario, chain_options=scenario.first_chain_options)
+        path.write_text(format_config(scenario, entries, self._portal_url))
         arguments = path, self._directory / "data", self._ports.first_port
         for delay in restart_delays:
             async with run_in_background(run_deployment(*arguments)):

@@ -83,6 +83,8 @@ class Scenario:
     portal_faults: list | None = None
     """With a list, the chain has a `portal_url`."""
     chain_options: dict = field(default_factory=dict)
+    first_chain_options: dict | None = None
+    """They replace `chain_options` until the restart."""
     start_block: int = 0
     address_count: int | None = 1
     topic_count: int = 1
@@ -128,7 +130,7 @@ class Scenario:
 
     @property
     def is_read_once(self):
-        options = self.chain_options
+        options = self.first_chain_options or self.chain_options
         return options.get("required_assurance") == "fetched" or options.get("recheck") is False
 
     @property

@@ -23,13 +23,18 @@ from tests.scenarios.faults import (
     match_all,
     prune_silently,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, Scenario
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, Endpoint, Scenario
 
 CHAIN = Chain(4_000, own=Scattered(10), other=Scattered(10), child=[1_200, *range(1_300, 4_000, 90)])
 RANGE_CAP = cap_range(200)
 NO_RECHECK = {"chain_options": {"recheck": False}, "is_recheck_possible": False}
 ANY_ROUTE = Route.RANGE | Route.OTHER
 POLYGON_CHAIN_ID = 137
+NO_BLOCK_CHECK = {"block_check_calls_per_second": 0}
+NO_TIMESTAMPS = Alter(match_all, {"blockTimestamp": None})
+RARE_WRONG_TIMESTAMP = EditHeaders(
+    lambda header: {"timestamp": "0x6553f100"} if int(header["number"], 16) == 2_290 else {}
+)
 
 
 def define_row(name, *portal_faults, expected=EXACT, faults=(), **options):
@@ -112,6 +117,29 @@ ROWS = [
         Alter(lambda log, _: log.block == 2_650 and log.address == CHILD, {"data": "0x" + "77" * 32}),
         expected=RECHECKED,
         restart_block=3_900,
+    ),
+    *(
+        define_row(
+            f"rare_wrong_timestamp_beside_{name}",
+            RARE_WRONG_TIMESTAMP,
+            faults=faults,
+            other_endpoints=[Endpoint(RANGE_CAP, *item, **NO_BLOCK_CHECK) for item in other_faults],
+            endpoint_options={"max_requests_per_second": 50} | NO_BLOCK_CHECK,
+            chain_options={"required_assurance": "rechecked"},
+            compares_timestamps=True,
+            timeout_seconds=90,
+        )
+        for name, faults, other_faults in (
+            ("logs_with_one", [], []),
+            ("logs_without_one", [NO_TIMESTAMPS], []),
+            ("two_endpoints_without_one", [NO_TIMESTAMPS], [[NO_TIMESTAMPS]]),
+            # The portal's samples miss these, so the recheck needs their headers.
+            (
+                "rare_logs_without_one",
+                [Alter(lambda log, _: log.block == 2_290, {"blockTimestamp": None})],
+                [],
+            ),
+        )
     ),
     define_row("endpoint_is_empty_at_random", faults=[Backend(0.2, Reply([], Route.RANGE))]),
     define_row("endpoint_cuts_responses", faults=[cap_silently(16), NO_RECEIPTS]),

@@ -190,6 +190,26 @@ ROWS = [
             ("_of_an_endpoint_that_starts_late", [During(Stage.BACKFILL, Delay(1, Route.LOGS), seconds=5)]),
         )
     ),
+    Scenario(
+        "raised_level_corrects_a_timestamp_beside_logs_without_one",
+        RECHECKED,
+        [Alter(lambda log, _: log.block == 153, {"blockTimestamp": "0x6553f100"})],
+        Chain(300, own=range(3, 300, 10)),
+        variants=WITH_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        other_endpoints=[
+            Endpoint(
+                Alter(match_all, {"blockTimestamp": None}),
+                During(Stage.BACKFILL, Reply(INTERNAL_ERROR, Route.BLOCKS)),
+                **NO_BLOCK_CHECK,
+            )
+        ],
+        first_chain_options={"required_assurance": "fetched", "recheck": False},
+        chain_options=RECHECK_REQUIRED,
+        restart_block=290,
+        compares_timestamps=True,
+        timeout_seconds=60,
+    ),
     *(
         Scenario(
             f"only_old_blocks_have_logs_and_no_{name}_has_the_hash_of_its_header",

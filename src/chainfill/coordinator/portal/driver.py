@@ -257,4 +257,6 @@ class PortalDriver:
         if await self._save_state() and contradiction_count == self._contradiction_count:
             logger.info("Chain %s reads blocks %d to %d from its portal", name, blocks[0], blocks[-1])
             self._use, self._warning = "idle", None
-            self._planner.add_blocks(PortalAccess(portal, tuple(endpoint_indexes), samples.max_range), ranges)
+            indexes = tuple(endpoint_indexes)
+            access = PortalAccess(portal, indexes, samples.max_range, samples.has_untimed_endpoint)
+            self._planner.add_blocks(access, ranges)

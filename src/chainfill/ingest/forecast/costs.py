@@ -388,6 +388,8 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
     if lacks_timestamps:
         headers = estimate_total(history.event_blocks, history.scales)
         parts.append({HEADERS: headers * Estimate(not definition.timestamp_rules, 1, 1)})
+        if level is AssuranceLevel.RECHECKED:  # The endpoints cannot confirm a portal's timestamps.
+            fixed_calls += parts[-1][HEADERS]
     calls = _add_calls(*parts)
     weight = _sum_weights(survey, calls)
     rate, rate_origin = _choose_rate(chain, survey, given_rate)

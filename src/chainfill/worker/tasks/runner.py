@@ -274,7 +274,10 @@ class TaskRunner:
             self._definition.required_level is AssuranceLevel.RECHECKED
             and self._definition.block_timestamps
             and not self.task.replaces
-            and any(limits.has_untimed_peer for limits in self._client.limits.values())
+            and (
+                any(limits.has_untimed_peer for limits in self._client.limits.values())
+                or (self.task.portal is not None and self.task.portal.has_untimed_endpoint)
+            )
         ):
             timestamps = np.zeros(len(fetched.logs), fetched.logs.block_timestamp.dtype)
             fetched.logs = replace(fetched.logs, block_timestamp=timestamps)

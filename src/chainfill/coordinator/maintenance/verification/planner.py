@@ -517,10 +517,10 @@ class VerificationPlanner:
     def _drops_timestamps(self, definition: ChainDefinition) -> bool:
         """Tell whether a fetch drops the timestamps that a recheck would have to compare with headers."""
         return (
-            len(self._endpoints) > 1
+            (len(self._endpoints) > 1 or self._has_portal)
             and definition.block_timestamps
             and definition.required_level is AssuranceLevel.RECHECKED
-            and not (self._has_portal or is_recheck_new(self._state, definition))
+            and not is_recheck_new(self._state, definition)
         )
 
     def _needs_search(self, own_pass: Pass, definition: ChainDefinition) -> bool:

@@ -11,6 +11,8 @@ class PortalAccess(Struct, frozen=True):
     """Of the JSON-RPC endpoints that give the samples."""
     max_range: int | None = None
     """Their lowest cap that the admission has met."""
+    has_untimed_endpoint: bool = False
+    """The logs of one of them have no timestamps, so its recheck cannot confirm the portal's."""
 
 
 class PortalContradiction(Struct, frozen=True):

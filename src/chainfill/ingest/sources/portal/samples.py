@@ -85,6 +85,7 @@ class SampleReader:
             WitnessReader(client.select_endpoint(index, 0), UNFILTERED, is_awaited=False)
             for index in endpoint_indexes
         ]
+        self.has_untimed_endpoint = False
         self._turn = 0
         self._counts = counts
 
@@ -113,6 +114,7 @@ class SampleReader:
             part = _fit_filter(reader, log_filter, attempt // len(self._readers), self._turn)
             window = await reader.read_window(blocks, part.apply_workaround(reader.admission.workaround))
             if window.logs is not None:
+                self.has_untimed_endpoint |= not window.logs.block_timestamp.all()
                 return Reference(reader.client.endpoint.label, part, window.blocks, window.logs)
             blocks = window.blocks[: 1 + len(window.blocks) // WINDOW_SHRINKAGE]
         return None
