@@ -32,6 +32,7 @@ from chainfill.storage.timestamp_reader import TimestampReader
 logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.25
+HANG_TIMEOUT_SECONDS = 60.0
 
 
 class RepairDriver:
@@ -57,6 +58,8 @@ class RepairDriver:
         self._save_progress = save_progress
         self._timestamps = TimestampReader(blobs)
         self._has_requests = asyncio.Event()
+        self._task_positions: set[tuple[str, int, int]] = set()
+        self._advance_time = 0.0
         self._tracker.on_request = self._has_requests.set
         self._jobs: asyncio.Queue[Callable[[], Coroutine[object, object, object]]] = asyncio.Queue()
 
@@ -86,6 +89,25 @@ class RepairDriver:
         if self._tracker.is_complete(request):
             await self._committer.commit(decide_marks)
         return not self._tracker.has_request(request)
+
+    def describe_hang(self, now: float) -> str | None:
+        """The last resort of the stall reasons, since a repair below the watermark holds up no block.
+
+        Any task's advance counts, because a repair may wait for its children or its share of the rate.
+        """
+        leases = self._scheduler.leases.values() if self._tracker.attempts else ()
+        positions = {(item.task.id, item.status.next_block, item.status.scanned_block) for item in leases}
+        if not positions <= self._task_positions:
+            self._advance_time = now
+        self._task_positions = positions
+        ranges = [item.task.repaired_blocks for item in leases if item.task.repaired_blocks]
+        if not ranges or now - self._advance_time <= HANG_TIMEOUT_SECONDS:
+            return None
+        first_block, last_block = min(ranges)
+        return (
+            f"the repair of blocks {first_block} to {last_block} has made no progress for over "
+            f"{HANG_TIMEOUT_SECONDS:.0f} s. If this lasts, restart the workers"
+        )
 
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
         """Call `callback` with None once the repair is committed, or with the reason of its rejection."""

@@ -102,6 +102,7 @@ class RepairTracker:
         self._inherited_attempt_ids: dict[RepairRequest, frozenset[str]] = {}
         self._pruned_times: dict[RepairRequest, float] = {}
         """Since when each request has needed a pruned block."""
+        self._first_invalidated_block = MAX_BLOCK + 1
 
     @property
     def has_requests(self) -> bool:
@@ -267,6 +268,21 @@ class RepairTracker:
         is_requested = any(pending.overlaps(record) for pending in self._pending.values())
         return is_requested or self.lost_objects.has_record(record)
 
+    def get_first_suspect_block(self, fingerprint: str) -> int:
+        """Return the block from which the source's rows must not be copied, or `MAX_BLOCK + 1`.
+
+        A wrong creation affects all later rows of other sources, and a damaged object only its own.
+        """
+        blocks = [self._first_invalidated_block, self.lost_objects.get_first_block(fingerprint)]
+        for request, pending in self._pending.items():
+            if request.object_key is None:
+                changes = self._creation_changes.get(request, ())
+                blocks += [request.first_block, *(first_block for first_block, _ in changes)]
+            else:
+                blocks += (first for kind in RecordKind for first, _ in pending.get_blocks(kind, fingerprint))
+            blocks += (number for _, number in self._added_blocks.get(request, ()))
+        return min(blocks)
+
     def has_pending_command(self, first_block: int, last_block: int) -> bool:
         """Tell whether an operator's request has yet to fetch some of these blocks."""
         return any(
@@ -394,6 +410,7 @@ class RepairTracker:
         """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
         if isinstance(operation, InvalidateSources):
             self._failures.clear()  # The records that it has cut keep their ids, but not their rows.
+            self._first_invalidated_block = min(self._first_invalidated_block, operation.change.block_number)
         if isinstance(operation, Reorg):
             self._forget_branch_failures(operation.ancestor.number)
             for changes in self._creation_changes.values():
