@@ -60,4 +60,4 @@ Now a cycle that outlasts the last two runs five times as fast. In the model, wi
 | 150 | 52 | 24 |
 
 Under 56 constant limits of seven kinds, no used share fell by more than 0.005, and no refused share rose by more than 0.001. Ten times as fast gained 4 s more at 30, but a fixed window of 150 calls with `Retry-After` fell from 0.865 to 0.82.
-What remains is the cycle itself, which is long at a low rate so that few calls are refused. The test is `test_leaves_a_limit_that_was_lifted`.
+What remains is the cycle itself, which is long at a low rate so that few calls are refused. The test is `test_leaves_a_limit_that_was_lifted`. That cycle has [since been shortened](bug-learned-rate-outlasts-its-limit.md).

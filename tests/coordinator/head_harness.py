@@ -200,6 +200,7 @@ class Leader:
                 SimpleNamespace(admission=SimpleNamespace(current=SimpleNamespace(admitted_from=0)))
             ],
             get_waiting_count=lambda _: 0,
+            list_limiters=lambda _: [],
         )
         self.run, self.get_assurance_warning = wait_forever, None
         self.reader = SimpleNamespace(forget_heads=lambda: None)

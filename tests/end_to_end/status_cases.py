@@ -274,6 +274,18 @@ def check_known_issue_few_calls_are_refused_beside_a_table_at_2_calls_a_second(d
     check_expected(refused_count < 0.15 * call_count, f"{refused_count} of {call_count} calls are refused")
 
 
+def check_watermark_is_at_the_head_within_15_seconds_after_a_low_rate_limit_has_ended(directory):
+    deployment = Deployment(directory, scale=0.02, chain__block_time=2, chain__finality_depth=64)
+    deployment.wait_for_state("live", 60)
+    deployment.chain.post("provider", requests_per_second=2)
+    assert any(status["state"] == "stalled" for status in deployment.read_statuses(100))
+
+    deployment.chain.post("provider", requests_per_second=None)
+
+    statuses = deployment.read_statuses(30)[15:]
+    assert all(item["state"] == "live" and item["head_block"] - item["watermark"] < 2 for item in statuses)
+
+
 def run_case(name):
     seed_generators(1)
     with tempfile.TemporaryDirectory() as directory:

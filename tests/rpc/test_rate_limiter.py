@@ -1,9 +1,10 @@
 """Rate learning against modelled providers, in simulated time."""
 
+import math
+
 import pytest
 
 from chainfill.rpc.endpoints.rate_limiter import RateLimiter
-from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.rpc.rate_model import FixedWindow, TokenBucket, run_clients
 
 SECONDS = 120
@@ -73,7 +74,6 @@ def test_leaves_a_limit_that_was_lifted(rate, timeout, start):
     assert result.refused_count and limiter.estimated_limit > 2 * rate
 
 
-@mark_known_issue("A learned limit is tested only every few hundred calls")
 def test_leaves_a_lifted_limit_of_2_calls_a_second_within_110_seconds():
     limiter, provider = RateLimiter(), TokenBucket(2)
     run_clients(limiter, provider, 200)
@@ -82,7 +82,35 @@ def test_leaves_a_lifted_limit_of_2_calls_a_second_within_110_seconds():
 
     run_clients(limiter, provider, 110, start=200)
 
-    check_expected(limiter.rate > 4, f"the rate is {limiter.rate:.1f} calls a second under a limit of 20")
+    assert limiter.rate > 4
+
+
+@pytest.mark.parametrize("rate", [2, 6, 30])
+def test_leaves_a_lifted_limit_within_12_seconds_while_the_period_is_shortened(rate):
+    limiter, provider = RateLimiter(), TokenBucket(rate)
+    run_clients(limiter, provider, 200)
+    provider.rate = provider.capacity = 100 * rate
+    limiter.shorten_period(math.inf)
+
+    run_clients(limiter, provider, 12, start=200)
+
+    assert limiter.rate > 4 * rate
+
+
+@pytest.mark.parametrize("retry_after", [0, 1, 5])
+@pytest.mark.parametrize("rate", [3, 8, 30])
+@pytest.mark.parametrize("provider_type", [TokenBucket, FixedWindow])
+def test_shortened_period_wastes_little_of_a_lasting_limit(provider_type, rate, retry_after):
+    """Otherwise a head that has fallen behind once might never catch up."""
+    usual_limiter, urgent_limiter = RateLimiter(), RateLimiter()
+    urgent_limiter.shorten_period(math.inf)
+
+    usual, urgent = (
+        run_clients(limiter, provider_type(rate), 300, retry_after=retry_after)
+        for limiter in (usual_limiter, urgent_limiter)
+    )
+
+    assert urgent.accepted_count > 0.95 * usual.accepted_count and urgent.refused_share < 0.1
 
 
 def test_retry_after_pauses_head_calls_too():

@@ -277,6 +277,9 @@ class HeadDriver:
                 self._pollers, self._permits.describe_endpoints(self._name), strict=True
             ):
                 poller.set_rate(status.requests_per_second)
+            if self._stalls.has_lasting_refusal(now):
+                for limiter in self._permits.list_limiters(self._name):
+                    limiter.shorten_period(asyncio.get_running_loop().time() + 2 * RATE_CHECK_SECONDS)
         follower.is_base_disputed = self.network_guard.is_base_disputed()
         is_following = definition is not None and follower.can_index(definition)
         is_following = is_following and (follower.is_base_disputed or not self._has_backlog())

@@ -29,6 +29,7 @@ class StallMonitor:
         self.report_time = now
         self._state, self._follower, self._schedules = state, follower, schedules
         self._start_time = self._progress_time = self._readable_time = now
+        self._refusal_start_time = math.inf
         self._last_error = self._rollback_error = "", -math.inf
         self._reports: deque[tuple[float, int]] = deque(maxlen=64)
         """The start of the poll and the head of each recent report."""
@@ -86,9 +87,7 @@ class StallMonitor:
             or state.get_first_incomplete_block(definition) <= tip_block
             or (definition.end_block is not None and definition.end_block <= watermark)
         )
-        if has_other_cause or any(
-            now - time < MAX_READABLE_SECONDS and number <= watermark for time, number in self._reports
-        ):
+        if has_other_cause or self._is_head_readable(now):
             self._readable_time = now
         if now - self._readable_time <= LIVE_SILENCE_SECONDS:
             return None
@@ -97,6 +96,21 @@ class StallMonitor:
         stage = "second read" if watermark < tip_block else "read"
         symptom = f"each head is over {MAX_REPORT_AGE_SECONDS:.0f} s old when its {stage} has ended"
         return f"`latest` is refused, since {symptom}: {self._describe_endpoints()}. Use faster rpc_urls"
+
+    def has_lasting_refusal(self, now: float) -> bool:
+        """Whether the follower has had no readable head at any call of this method for `STALL_SECONDS`."""
+        if not self._follower.is_following or self._is_head_readable(now):
+            self._refusal_start_time = math.inf
+        else:
+            self._refusal_start_time = min(self._refusal_start_time, now)
+        return now - self._refusal_start_time >= STALL_SECONDS
+
+    def _is_head_readable(self, now: float) -> bool:
+        definition = self._state.definition
+        watermark = self._state.get_watermark(definition) if definition else None
+        return watermark is not None and any(
+            now - time < MAX_READABLE_SECONDS and number <= watermark for time, number in self._reports
+        )
 
     def _is_catching_up(self) -> bool:
         numbers = (head.header.number for source in self._follower.sources if (head := source.last_head))

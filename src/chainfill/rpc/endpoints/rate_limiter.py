@@ -4,7 +4,8 @@
 2. A provider's token bucket is empty at each refusal, so the calls accepted between two refusals,
    divided by the time, estimate the limit. After a short pause the rate resumes just below that estimate.
 3. From there it grows slowly, then faster, until the next refusal. That cycle lengthens while the
-   estimates agree. If the refusal is overdue, the rate grows five times as fast.
+   estimates agree. If the refusal is overdue, the rate grows five times as fast. While `latest` is refused,
+   the cycle takes seconds, since a refusal then costs less than a limit that has ended.
 4. If nothing is accepted after a pause, the allowance of a fixed window is spent. The pause doubles, and
    the rate ramps up from a fraction of what it was.
 5. Isolated refusals, and those that persist although the rate has fallen, are noise and are discounted.
@@ -45,6 +46,9 @@ OVERDUE_SPEEDUP = 5
 """Once a cycle has outlasted the previous two by `OVERDUE_PROGRESS`, the limit has probably risen."""
 MAX_PERIOD = 10.0
 MIN_CALLS_PER_PERIOD = 200
+MAX_LOW_RATE_PERIOD = 25.0
+"""It overrides `MIN_CALLS_PER_PERIOD`."""
+URGENT_PERIOD = 1.5
 MIN_NOISE_SHARE = 0.015
 MAX_NOISE_SHARE = 0.3
 NOISE_STREAK_LENGTH = 4
@@ -64,6 +68,8 @@ class RateLimiter:
         self.rate = max_rate or INITIAL_RATE
         self.window = CallWindow(max_rate)
         self.estimated_limit: float | None = None
+        self._urgency_end_time = -math.inf
+        self._urgent_period = URGENT_PERIOD
         self._initial_gain = SLOW_START_GAIN
         """Until the first pause."""
         self._next_time = self._next_head_time = -math.inf
@@ -133,6 +139,10 @@ class RateLimiter:
     def enable_fast_start(self) -> None:
         self._initial_gain = FAST_START_GAIN
 
+    def shorten_period(self, end_time: float) -> None:
+        """Test the learned limit within seconds, with the grants until `end_time`."""
+        self._urgency_end_time = end_time
+
     def limit_rate(self, max_rate: float | None) -> None:
         """Apply a configured limit. The lowest one of an account holds."""
         if max_rate is not None and max_rate < self.max_rate:
@@ -173,6 +183,8 @@ class RateLimiter:
             period = (
                 self._period / OVERDUE_SPEEDUP if is_overdue and self._period >= MAX_PERIOD else self._period
             )
+            if grant.time < self._urgency_end_time:
+                period = min(period, self._urgent_period)
             self._progress += weight / max(self.rate, self.estimated_limit) / period
             excess = max(0.0, self._progress - 1)
             rate = min(rate, self.estimated_limit * (0.95 + 0.05 * self._progress + 0.02 * excess**3))
@@ -226,7 +238,9 @@ class RateLimiter:
             elif accepted_count > 0.5 * previous:
                 estimate = max(estimate, 0.7 * previous)
         estimate = max(min(estimate, grant.rate), MIN_RATE)
-        longest = max(MAX_PERIOD, MIN_CALLS_PER_PERIOD / estimate, 10 * min(retry_after, 10))
+        retry_period = 10 * min(retry_after, 10)
+        self._urgent_period = URGENT_PERIOD if retry_after < MAX_CHEAP_RETRY_AFTER else retry_period
+        longest = max(MAX_PERIOD, min(MIN_CALLS_PER_PERIOD / estimate, MAX_LOW_RATE_PERIOD), retry_period)
         is_converging = previous is not None and 0.4 < estimate / previous < 2
         self._period = min(4 * self._period, longest) if is_converging else longest / PERIOD_RANGE
         if retry_after < MAX_CHEAP_RETRY_AFTER and self._noise_share < 2 * MIN_NOISE_SHARE:
