@@ -31,6 +31,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
+from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from tests.api.deployment import CONFIG_KEY
 from tests.api.log_clients import CallError, FilterClient, SocketClient, build_call, call_rpc
 from tests.api.scripted_leader import (
@@ -47,6 +48,7 @@ from tests.api.scripted_leader import (
     get_block_hash,
 )
 from tests.api.test_access import build_headers, wait_for_response
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
 
@@ -346,6 +348,49 @@ async def test_first_poll_does_not_repeat_the_result_of_get_filter_logs(servers,
     assert len(client.removed) == 4
 
 
+@pytest.mark.parametrize("first_block", [90, 111])
+@pytest.mark.parametrize("has_reorg", [False, True])
+async def test_get_filter_logs_counts_as_sent_above_the_head_of_the_creation(
+    servers, leader, first_block, has_reorg
+):
+    client = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(first_block)})
+    await leader.mine_blocks(2)
+    for server in servers:
+        await server.wait_for_status(watermark=112, head_block=112)
+    assert client.apply_logs(await client.call("eth_getFilterLogs")) == list_logs(leader, first_block)
+
+    await (leader.reorganize(111, length=2) if has_reorg else leader.mine_blocks(1))
+
+    await client.wait_for_logs(list_logs(leader, first_block))
+
+
+async def test_get_filter_logs_hides_no_removal_from_a_filter_without_a_first_block(server, leader):
+    client = await FilterClient.create([server], SWAPS)
+    await client.read_history(server, SWAPS | {"fromBlock": hex(90)})
+    await leader.reorganize(108, length=3)
+    await server.wait_for_status(watermark=111, head_block=111)
+
+    await client.call("eth_getFilterLogs")
+
+    await client.wait_for_logs(list_logs(leader, 90))
+
+
+@mark_known_issue("A filter keeps only the logs from before its start, and those that it has sent")
+async def test_filter_removes_a_log_above_its_start_that_only_get_logs_has_returned(server, leader):
+    client = await FilterClient.create([server], SWAPS)
+    await leader.mine_blocks(1)
+    await server.wait_for_status(watermark=111, head_block=111)
+    abandoned_logs = await call_rpc(server, "eth_getLogs", SWAPS)
+    assert abandoned_logs == list_logs(leader, 111)
+    await leader.reorganize(110, length=2)
+    await server.wait_for_status(watermark=112, head_block=112)
+
+    changes = await client.call("eth_getFilterChanges")
+
+    assert [log for log in changes if not log["removed"]] == list_logs(leader, 111)
+    check_expected(any(log["removed"] for log in changes), "no log is removed")
+
+
 async def test_concurrent_polls_return_each_log_once(servers, leader, monkeypatch):
     monkeypatch.setattr(filters, "MAX_POLL_BYTES", 1)
     client, logs = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(10)}), []
@@ -531,6 +576,30 @@ async def test_socket_poll_that_has_waited_for_a_slot_consumes_no_logs(servers, 
             with pytest.raises(CallError, match=message):
                 await client.receive_result()
     assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
+
+
+@pytest.mark.parametrize("refusal", ["quota", "overload", "time slice"])
+@pytest.mark.parametrize("is_chunked", [False, True])
+async def test_large_filter_gets_an_id_in_place_of_a_refusal(deployment, monkeypatch, refusal, is_chunked):
+    async def send_call(method):
+        body = json.dumps(build_call(method, SWAPS | {"address": [format_hex(POOL_A)] * 5000}))
+        options = {"params": {"access_token": token}, "data": body, "chunked": is_chunked or None}
+        async with server.session.post(f"{server.chain_url}/rpc", **options) as response:
+            return response.status, (await response.json()).get("result")
+
+    token = await keys.create_key(deployment.store, "alice", 0.001 if refusal == "quota" else 1000, 1)
+    server = await deployment.start_server()
+    await call_rpc(server, "eth_chainId", access_token=token)
+    if refusal == "overload":
+        monkeypatch.setattr(AdmissionControl, "is_overloaded", lambda *_: True)
+    elif refusal == "time slice":
+        monkeypatch.setattr(AdmissionControl, "is_overloaded", lambda *_: False)
+        monkeypatch.setattr(CpuScheduler, "has_time_left", False)
+        monkeypatch.setattr(CpuScheduler, "is_full", lambda *_: True)
+
+    expected_id = filters.OVER_QUOTA_FILTER_ID if refusal == "quota" else filters.UNAVAILABLE_FILTER_ID
+    assert await send_call("eth_newFilter") == (200, expected_id)
+    assert await send_call("eth_getLogs") == (429 if refusal == "quota" else 503, None)
 
 
 @pytest.mark.slow

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import sys
 import time
 
 from aiohttp import hdrs, web
@@ -77,7 +78,18 @@ async def _read_small_rpc_body(request: web.Request, route: str) -> bytes:
 
 
 async def _starts_watch(request: web.Request, route: str) -> bool:
-    body = await _read_small_rpc_body(request, route)
+    """Read the body of a refused request, if the budget of unsent bytes has room for it."""
+    if route != RPC_ROUTE or not request.body_exists:
+        return False
+    reservation = request.app[CONTEXT].access.open_request(request[CLIENT], is_stream=False)
+    try:
+        reservation.hold_response(min(request.content_length or sys.maxsize, request.client_max_size))
+        await _read_body(request)
+    except UnavailableError:
+        return False
+    finally:
+        reservation.hold_response(0)
+    body = await request.read()
     return any(method.encode() in body for method in WATCH_START_METHODS)
 
 
@@ -133,7 +145,8 @@ async def _admit_request(
     except (QueryError, OverloadedError) as error:
         if isinstance(error.__cause__ or error, RateLimitedError | OverloadedError):
             admission.ledger.count_rejection(client.slot)
-        if OPEN_REQUEST not in request and await _starts_watch(request, route):
+        has_started = OPEN_REQUEST in request and not isinstance(error, OverloadedError)
+        if not has_started and await _starts_watch(request, route):
             refusal = error if isinstance(error, QueryError) else UnavailableError(str(error))
             body = refuse_calls(context.get_chain(request), await request.read(), refusal)
             return web.Response(body=body, content_type="application/json")

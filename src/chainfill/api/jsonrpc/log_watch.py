@@ -433,11 +433,14 @@ class LogWatch:
         return False
 
     def skip_history(self, pinned: PinnedRange, logs: LogBatch) -> bool:
-        """Take the result of `eth_getFilterLogs`, so that the first poll does not repeat its old logs."""
-        follower, end_block = self._follower, self._state.history_end_block
-        if end_block is None or (end_block := min(end_block, pinned.last_block)) < follower.next_block:
+        """Take the result of `eth_getFilterLogs`, so that polls do not repeat its logs, and can remove them.
+
+        A watch without a first block may have logs from before its start to remove, which this would skip.
+        """
+        follower, end_block = self._follower, pinned.last_block
+        if self._state.history_end_block is None or follower.cursor.first_block != self._state.start_block:
             return False
-        if pinned.scan_range.first_block > follower.next_block:
+        if not pinned.scan_range.first_block <= follower.next_block <= end_block:
             return False
         self._record_logs(LogChunk(encode_logs(logs.slice_blocks(follower.next_block, end_block))))
         follower.move_cursor(get_block_end(end_block), pinned.snapshot)
