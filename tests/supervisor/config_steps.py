@@ -71,6 +71,7 @@ class ConfigSteps:
         self.secret = SECRET
         self.files = {}
         """By node: the notation of its file, and the time of its last edit."""
+        self._edit_times = {}
         self._backup = None
 
     @property
@@ -99,6 +100,10 @@ class ConfigSteps:
                 # A start after a change of a variable or of an ABI file, which leaves the file's time.
                 self.files[node] = notation, self.files[node][1]
                 await self.start_node(node)
+            case "revert":
+                # A start with an earlier file, which has kept its time.
+                self.files[node] = notation, self._edit_times[node, notation]
+                await self.start_node(node)
             case "apply":
                 await apply_config(self.store, self.key, parse_notation(notation))
             case "backup":
@@ -116,7 +121,8 @@ class ConfigSteps:
 
     def _edit_file(self, node, notation):
         if node not in self.files or self.files[node][0] != notation:
-            self.files[node] = notation, time.time()
+            self._edit_times[node, notation] = time.time()
+            self.files[node] = notation, self._edit_times[node, notation]
 
     async def start_node(self, node, is_new_directory=False, replaces_secret=False):
         notation, file_time = self.files[node]

@@ -95,8 +95,17 @@ EDIT_CASES = {
         "C c",
     ),
     "edit of an outdated file": ("start: {old}; apply: C c; start: {new}", "C c"),
+    "file from before the apply returns": (
+        "start: {old}; apply: {new}; start: {new}; revert: {old}; start: {old}",
+        "{new}",
+    ),
     # An edit counts again once a node has started with the applied config.
     "edit of the applied config": ("start: C c; apply: {old}; start: {old}; start: {new}", "{new}"),
+    "variable of the applied file": (
+        "start: C c; edit: {old}; apply: {old}; start: {old}; variable: {new}",
+        "{new}",
+    ),
+    "earlier file returns without an apply": ("start: {old}; start: {new}; revert: {old}", "{old}"),
     "edit after an apply of the same file": ("start: {old}; apply: {old}; variable: {new}", "{new}"),
     "edit after an undone apply": ("start: {old}; apply: {new}; apply: {old}; start: {new}", "{new}"),
     "variable after an undone apply and a restart": (
@@ -157,6 +166,10 @@ OTHER_CASES = [
     ("start: x1; start y: y1; start y: B y2", "B x1"),
     ("start y: a1 a2; start: a2 x1", "a1 a2"),
     ("start y: y1; start: x1 x2", "y1"),
+    ("start y: y1; start: x1 x2; start y: y1 y2; start: x1 x2", "x1 x2"),
+    ("start y: y1; start: x1 x2; start: x1 x2; start y: y2 y3; start: x1 x2; start: B x1 x2", "B x1 x2"),
+    ("start y: y1; start: x1; start y: B y1; start: B x1 x2; start y: B y1 y2; start: B x1 x2", "B x1 x2"),
+    ("start y: y1; start: x1 x2; start y: y1 y2; start: x1 x2; start y: y2 y1; start: x1 x2", "x2 x1"),
     ("start y: y1 chain_id=2; start: x1", "y1 chain_id=2"),
     ("start: a1 a2; start y: a1 a2; start y: a1; start y: a1 new", "a1 new"),
     ("start: a1 a2; start y: a1 a2; start y: a2 new", "a2 new"),

@@ -13,7 +13,7 @@ import secrets
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType, structs
 
 from chainfill.metastore.stored_config import (
     ProviderConfig,
@@ -26,6 +26,8 @@ from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 
 NODE_START_PREFIX = "config/starts/"
 """By node, its encrypted `NodeStart`."""
+UNBOUND_ID = -1
+"""Of a URL that has never stood for a stored endpoint. A later start may bind it."""
 
 
 class FileChain(Struct, frozen=True):
@@ -46,6 +48,8 @@ class NodeStart(Struct, frozen=True):
     """A restore changes it. None if an earlier release made the start."""
     applied_time: float = 0.0
     """`StoredConfig.applied_time` at the start."""
+    file_time: float = 0.0
+    """The Unix time of the file's last modification. Earlier releases recorded none."""
 
 
 def summarize_file(
@@ -78,8 +82,12 @@ def bind_endpoints(
     previous_ids: dict[bytes, int] = {}
     if previous is not None:
         previous_ids = dict(zip(map(hash_identity, previous.endpoints), previous.endpoint_ids, strict=False))
-    if list(previous_ids) != digests:
-        previous_ids = {digest: item for digest, item in previous_ids.items() if item in stored}
+    is_edited = list(previous_ids) != digests
+    previous_ids = {
+        digest: item
+        for digest, item in previous_ids.items()
+        if item in stored or not (is_edited or item == UNBOUND_ID)
+    }
     index_ids = dict(zip(digests, stored, strict=True)) if len(digests) == len(stored) else {}
     bound: dict[bytes, int] = {}
     for candidates in (stored_ids, previous_ids, index_ids):
@@ -87,6 +95,19 @@ def bind_endpoints(
             if digest in digests and endpoint_id not in bound.values():
                 bound.setdefault(digest, endpoint_id)
     return tuple(bound.get(digest, secrets.randbits(63)) for digest in digests)
+
+
+def discard_unstored_ids(
+    file: Mapping[str, FileChain], stored: StoredConfig, previous: Mapping[str, FileChain]
+) -> dict[str, FileChain]:
+    """Replace the new ids that no fast-forward has stored. They would pass for those of removed endpoints."""
+    summary = {}
+    for name, chain in file.items():
+        known_ids = set(stored.providers.index_endpoints(name))
+        known_ids.update(previous[name].endpoint_ids if name in previous else ())
+        endpoint_ids = tuple(item if item in known_ids else UNBOUND_ID for item in chain.endpoint_ids)
+        summary[name] = structs.replace(chain, endpoint_ids=endpoint_ids)
+    return summary
 
 
 def build_node_chains(stored: StoredConfig, file: Mapping[str, FileChain]) -> dict[str, ChainConfig]:
@@ -147,10 +168,12 @@ def can_fast_forward(
 
     An applied config may equal the file of the `previous` start and still be newer than the current file:
     that file may have come with a replacement machine, a restore or an upgrade, or an `apply` has undone it.
+    A file from before the `apply` may also have replaced a later one.
     """
     if stored.is_applied and (is_new_directory or previous.store_id != store_id):
         return False
-    if stored.applied_time != previous.applied_time and file_time <= stored.applied_time:
+    may_be_outdated = stored.applied_time != previous.applied_time or file_time < previous.file_time
+    if stored.applied_time and may_be_outdated and file_time <= stored.applied_time:
         return False
     in_use = build_node_chains(stored, previous.chains)
     return {

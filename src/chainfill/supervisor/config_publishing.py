@@ -21,6 +21,7 @@ from chainfill.metastore.node_config import (
     NODE_START_PREFIX,
     NodeStart,
     can_fast_forward,
+    discard_unstored_ids,
     fast_forward_config,
     summarize_file,
 )
@@ -116,9 +117,10 @@ async def _try_publish_file(store: MetadataStore, node: StartingNode) -> bool:
         if changes := "; ".join(describe_changes(old_chains, stored.chains)):
             message = f"The edits in the file of {node.names[0]} changed the stored config ({changes})."
     stored = apply_default_assurance(stored, node.chains)
+    file = discard_unstored_ids(file, stored, previous.chains if previous else {})
 
     upgrade_conditions, upgrade_puts = await _plan_format_upgrade(store)
-    start = NodeStart(file, upgrade_puts.get(STORE_ID_KEY, store_id), stored.applied_time)
+    start = NodeStart(file, upgrade_puts.get(STORE_ID_KEY, store_id), stored.applied_time, node.file_time)
     items |= upgrade_conditions
     puts = upgrade_puts | {NODE_START_PREFIX + name: encrypt_value(key, start) for name in node.names}
     if stored != current:

@@ -1,0 +1,17 @@
+# A node that had a new URL before the stored config never used its own
+
+**Found by** an independent tester (a model). In a rolling restart, two nodes could not fast-forward, and the third stored the edit. All then used the third node's proxy, through any further restart, and the chain stalled when that machine was lost.
+
+**Cause.** A URL without a stored endpoint got a random id. Later starts kept it, like the id of a removed endpoint, which must not be bound to that endpoint's successor.
+
+**Fix.** A new id that the start does not store is saved as `UNBOUND_ID`, and the next start binds that URL by its index. Until then the node uses the editor's URL, and warns. Earlier releases read the id as one that binds nothing.
+
+| Binding without a restart | Why not |
+|---|---|
+| By index, whenever the lengths are equal | The next edit of the same length would give the URL another provider's permits and trust |
+| Ids that are a hash of the stored list and the index, so that the editor arrives at the same ones | It misses a new node, whose old entries the editor does not renumber, and ids would recur |
+| The editor rewrites the other nodes' records | A transaction of etcd has at most 128 operations |
+
+A node to which an earlier release has given such ids keeps them until its list is edited.
+
+**Tests.** Four sequences in `test_config_starts.py`, from `start y: y1; start: x1 x2` on.
