@@ -76,7 +76,7 @@ async def _report_outcome(
             store,
             replica,
             lambda state: state.pending_definition is None or not is_newest(state),
-            get_activity=_get_backfill_progress,
+            get_activity=partial(_get_backfill_progress, tip.number if (tip := replica.state.tip) else None),
             stall_timeout=BACKFILL_STALL_TIMEOUT_SECONDS,
             requires_config=True,
         )
@@ -116,15 +116,20 @@ async def _wait_for_head(
             store,
             replica,
             has_caught_up,
-            get_activity=_get_backfill_progress,
+            get_activity=partial(_get_backfill_progress, first_head_block),
             stall_timeout=BACKFILL_STALL_TIMEOUT_SECONDS,
             requires_config=True,
         )
 
 
-def _get_backfill_progress(state: "ChainState") -> object:
-    """New blocks are committed beside a stalled backfill too, and are no progress of it."""
-    return [(state.get_saved_block(item), state.get_watermark(item)) for item in state.definitions[-1:]]
+def _get_backfill_progress(first_tip_block: int | None, state: "ChainState") -> object:
+    """Blocks above `first_tip_block` are saved beside a stalled recheck too, and are no progress of it."""
+    if not state.definitions:
+        return None
+    saved_block = state.get_saved_block(definition := state.definitions[-1])
+    if saved_block is not None and first_tip_block is not None:
+        saved_block = min(saved_block, first_tip_block)
+    return saved_block, state.get_watermark(definition)
 
 
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:
