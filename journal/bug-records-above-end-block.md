@@ -29,4 +29,4 @@ A loss is worse than a failing backup, so the record stays.
 The earlier `FILE` may have the same rows in the segments from before a merge, so it is kept under another name, once.
 Fetching the segment again was rejected unbuilt: on a provider without those blocks, the task would set stall reasons for a chain that serves none of them.
 
-**Tests.** `tests/coordinator/test_unneeded_blocks.py` and `tests/cli/test_backup_of_unneeded_segments.py`.
+**Tests.** `tests/coordinator/test_unneeded_blocks.py` and `tests/cli/test_backup_of_lost_segments.py`.

@@ -4,7 +4,7 @@ import asyncio
 import re
 from dataclasses import replace
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -18,6 +18,7 @@ from chainfill.metastore.manifest import (
     ProposeDefinition,
     RecordKind,
     RemoveRecords,
+    RetireLostPages,
     Rollback,
     TimelineIdentity,
 )
@@ -34,7 +35,7 @@ from chainfill.metastore.operations import (
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import find_unused_fingerprints
 from chainfill.model.abi import parse_signature
-from chainfill.storage import derived_pages
+from chainfill.storage import derived_pages, segment_backup
 from chainfill.storage.derived_pages import DerivedReader
 from tests.coordinator.derived_harness import CONTRACTS, PAID, PINGED, Leader, build_definition
 from tests.harness.known_issues import check_expected, mark_known_issue
@@ -313,7 +314,7 @@ async def test_lost_page_lowers_the_frontier_and_stays_until_its_file_returns(fi
     await leader.start()
     await leader.wait_until(leader.driver.get_stall_reason)
     assert (get_frontier(leader.state.derived, [spec], BLOCK_COUNT) or 0) < page.last_block
-    assert key not in leader.state.objects.blobs, "a backup needs each of these"
+    assert key not in leader.state.objects.blobs, "replication needs each of these"
 
     await leader.stop()
     await leader.prune()
@@ -533,3 +534,14 @@ async def test_new_blocks_that_are_finalized_at_once_do_not_wait_for_a_backfill(
     await leader.mine_blocks(10)
 
     await leader.check_rows()
+
+
+async def test_backup_names_a_lost_page(filled_leader, monkeypatch):
+    spec = list_timeline_specs((state := filled_leader.state).query_definition)[0]
+    blob = next(page.blob for page in get_timeline(state.derived, spec).pages if page.row_count)
+    await filled_leader.stop()
+    state.apply(state.sequence + 1, [RetireLostPages(blob.key)])
+    monkeypatch.setattr(segment_backup, "_load_states", AsyncMock(return_value={"test-1": state}))
+
+    assert (await segment_backup.list_blobs(Mock()))["test-1"].count(blob) == 1
+    assert (await segment_backup.describe_unrepairable_objects(Mock())).keys() == {blob.key}

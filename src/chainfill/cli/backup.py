@@ -16,8 +16,8 @@ if TYPE_CHECKING:
     from chainfill.storage.errors import ObjectStoreError
 
 MAX_SNAPSHOT_COUNT = 3
-UNNEEDED_SEGMENTS_EXIT_CODE = 3
-"""The backup lacks only segments that no config needs, which nothing fetches again."""
+UNREPAIRABLE_SEGMENTS_EXIT_CODE = 3
+"""The backup lacks only segments that no repair replaces."""
 
 BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="The backup file.")]
 SegmentsOption = Annotated[
@@ -34,39 +34,39 @@ def back_up_metadata(
     import asyncio
 
     from chainfill.runtime.files import write_file
-    from chainfill.storage.segment_backup import describe_unneeded_objects
+    from chainfill.storage.segment_backup import describe_unrepairable_objects
 
     try:
         _check_replaceable(path)
         backup, errors = _copy_snapshot(data_directory, segment_directory)
-        unneeded_blocks = asyncio.run(describe_unneeded_objects(backup)) if errors else {}
+        descriptions = asyncio.run(describe_unrepairable_objects(backup)) if errors else {}
         missing_keys = {error.key for error in errors}
-        if needed_errors := [error for error in errors if error.key not in unneeded_blocks]:
+        if repairable_errors := [error for error in errors if error.key not in descriptions]:
             print(f"{path} is unchanged, because this backup is incomplete.")
             path = path.with_name(f"{path.name}.incomplete")
         _check_replaceable(path)
-        if errors and not needed_errors:
+        if errors and not repairable_errors:
             _keep_earlier_backup(path, missing_keys)
         write_file(path, backup.encode(), has_concurrent_writers=True)
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
-    if needed_errors:
-        run_on_store(data_directory, lambda store: _request_repairs(store, backup, needed_errors))
+    if repairable_errors:
+        run_on_store(data_directory, lambda store: _request_repairs(store, backup, repairable_errors))
         print(
             "Requested the repair of the damaged segments. Run the backup again afterwards. A chain that was "
             "removed from the config has no provider for that: add it again, or `chainfill prune` it."
         )
         _report_damaged_segments(errors)
     if errors:
-        print("It has all that the config needs, and lacks these missing or corrupt segments:")
+        print("It lacks these missing or corrupt segments, and nothing else:")
         for key in sorted(missing_keys):
-            print(f"  {key} ({unneeded_blocks[key]})")
+            print(f"  {key} ({descriptions[key]})")
         print(
-            "They are of removed sources or above end_block, so nothing fetches them again. If they are lost "
-            "for good, `chainfill prune` the sources, or raise end_block and repeat the backup."
+            "No repair replaces them. If they are lost for good, `chainfill prune` removed sources, raise "
+            "end_block above the others, and add an archive endpoint for fields and call results."
         )
-        raise typer.Exit(UNNEEDED_SEGMENTS_EXIT_CODE)
+        raise typer.Exit(UNREPAIRABLE_SEGMENTS_EXIT_CODE)
 
 
 def _copy_snapshot(

@@ -7,7 +7,7 @@ Rules:
 - An object can be committed only in its own generation and the next, so a paused writer cannot
   commit what was collected.
 - An object that loses its last record is kept for one whole generation, for the queries that read it.
-- An *absent* object is lost, but may return with its volume. It is neither copied, backed up nor deleted.
+- An *absent* object is lost, but may return with its volume. It is neither replicated nor deleted.
 
 Garbage stays garbage in every later state, so even a deposed leader's catalog is safe to collect by.
 """

@@ -2,13 +2,14 @@
 
 import contextlib
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.metastore.backup import Backup, restore_backup
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import list_log_names
-from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.manifest import DerivedPage, ObjectBlob
 from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.object_keys import create_namespace, get_pin_prefix
 from chainfill.metastore.replica import ChainReplica
@@ -34,16 +35,26 @@ async def _load_states(backup: Backup) -> dict[str, ChainState]:
     return states
 
 
+def _iterate_absent_pages(state: ChainState) -> Iterator[tuple[DerivedPage, ObjectBlob]]:
+    """The catalog omits their objects, of which a backup may have the only copy."""
+    for timeline in state.derived.values() if state.objects.history.absent_keys else ():
+        for page in timeline.pages:
+            yield from ((page, blob) for blob in page.object_blobs if blob.key not in state.objects.blobs)
+
+
 async def list_blobs(backup: Backup) -> dict[str, list[ObjectBlob]]:
     """Return the objects that `backup` names, by chain key."""
     return {
-        chain_key: list(map(state.objects.locate_blob, state.objects.blobs))
+        chain_key: [
+            *map(state.objects.locate_blob, state.objects.blobs),
+            *{blob.key: blob for _, blob in _iterate_absent_pages(state)}.values(),
+        ]
         for chain_key, state in (await _load_states(backup)).items()
     }
 
 
-async def describe_unneeded_objects(backup: Backup) -> dict[str, str]:
-    """Return, by key, the chain and blocks of each object of `backup` whose records no config needs."""
+async def describe_unrepairable_objects(backup: Backup) -> dict[str, str]:
+    """Describe, by key, the objects that no config needs, and the pages that are known to be lost."""
     descriptions: dict[str, str] = {}
     needed_keys: set[str] = set()
     for chain_key, state in (await _load_states(backup)).items():
@@ -55,6 +66,9 @@ async def describe_unneeded_objects(backup: Backup) -> dict[str, str]:
                 descriptions |= dict.fromkeys(keys, blocks)
             else:
                 needed_keys.update(keys)
+        for page, blob in _iterate_absent_pages(state):
+            blocks = f"blocks {page.first_block:,} to {page.last_block:,}"
+            descriptions[blob.key] = f"{name}, transaction fields or call results of {blocks}"
     return {key: blocks for key, blocks in descriptions.items() if key not in needed_keys}
 
 
