@@ -29,6 +29,9 @@ The first version compared the minima of three windows, and missed much of a run
 
 **The other fixes.** A storage error has a remedy of its own. Failures of fetches and of saves are two series, and an advancing task ends only the first. A conflict is a stall only once the tip has reached the fork.
 
-**Left.** An operator's repair below the watermark has only its own reasons. The monitor restarts with each leader.
+**A repair below the watermark** holds up no block, so it has a last resort of its own: no task has advanced for 60 s. `repair` then exits with 1.
+A deadline for its task was rejected unbuilt. Slow receipts or a low rate limit can keep an honest task silent for longer, and it would never end.
+
+**Left.** The monitor restarts with each leader.
 
 **Tests.** `tests/end_to_end/status_cases.py` hangs the fetch, the recheck and the follower of a whole deployment in virtual time, takes the storage from the recheck, and lowers the rate limit.

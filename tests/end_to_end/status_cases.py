@@ -98,7 +98,7 @@ def check_hanging_follower_has_a_reason(directory):
     check_hang(directory, Linker, "fetch_block_headers", "waits for the leader's read of new blocks")
 
 
-def check_known_issue_hanging_repair_below_the_watermark_has_a_reason(directory):
+def check_hanging_repair_below_the_watermark_has_a_reason(directory):
     deployment = Deployment(directory, scale=0.01, chain__block_time=12)
     assert deployment.wait_for_state("live", 60)["finalized_block"] > 100
     is_released = delay_method(TaskRunner, "run")
@@ -106,11 +106,11 @@ def check_known_issue_hanging_repair_below_the_watermark_has_a_reason(directory)
 
     statuses = deployment.read_statuses(120)
 
-    assert not repair.done(), repair
+    assert not any(status["stall_reason"] for status in statuses[:55])
+    assert "the repair of blocks 0 to 100 has made no progress" in statuses[-1]["stall_reason"]
+    assert statuses[-1]["stall_reason"] in str(repair.exception())
     is_released.set()
-    deployment.read_statuses(60, lambda _: repair.done())
-    repair.result()
-    check_expected(any(status["stall_reason"] for status in statuses), "no stall_reason after 120 s")
+    deployment.wait_for_state("live", 20)
 
 
 def check_known_issue_eta_is_at_least_half_of_the_remaining_time_at_5_calls_a_second(directory):

@@ -527,7 +527,7 @@ class ChainLeader:
             # Each caller that times out gives a reason of its own, which does not name the method.
             if self._needs_logs() and (timeouts := self._permits.describe_log_timeouts(self.name)):
                 stall_reason = f"{stall_reason.rstrip('.')}. {timeouts}" if stall_reason else timeouts
-            stall_reason = stall_reason or watermark_reason
+            stall_reason = stall_reason or watermark_reason or self.repairs.describe_hang(time.monotonic())
         operations = self._suspect_ranges.decide_additions() or self._suspect_ranges.decide_progress()
         if stall_reason != state.stall_reason:
             operations.append(SetStallReason(stall_reason))

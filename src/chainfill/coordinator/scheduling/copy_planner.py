@@ -3,11 +3,17 @@
 So a source that loses an event or an address costs no provider calls for its finalized blocks.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from chainfill.coordinator.scheduling.gaps import Gap, SourceCoverage, find_gap, find_lowest_unclaimed
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet, get_gate_mask, select_sources, split_by_depth
+from chainfill.metastore.coverage import (
+    BlockSet,
+    get_gate_mask,
+    get_start_block,
+    select_sources,
+    split_by_depth,
+)
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
@@ -18,8 +24,12 @@ MAX_INPUT_RECORDS = 256
 
 
 class CopyPlanner:
-    def __init__(self, state: ChainState) -> None:
+    def __init__(
+        self, state: ChainState, get_first_suspect_block: Callable[[str], int] = lambda _: MAX_BLOCK + 1
+    ) -> None:
+        """From the block that `get_first_suspect_block` returns for a stored source, rows are fetched."""
         self._state = state
+        self._get_first_suspect_block = get_first_suspect_block
         self._origins: dict[str, dict[str, MatchRule]] = {}
         """For a source's fingerprint, the stored sources that together match all of its logs."""
 
@@ -32,6 +42,16 @@ class CopyPlanner:
             return timeline
         return timeline._replace(
             claimed=(*timeline.claimed, timeline.memo, BlockSet([(0, last_block)])), memo=BlockSet()
+        )
+
+    def can_copy_start(self, definition: ChainDefinition, gap: Gap) -> bool:
+        """Tell whether the first block that one of the sources needs in `gap` can be copied."""
+        return any(
+            max(gap.first_block, get_start_block(kind, source))
+            <= self._get_last_block(definition, 1 << index)
+            for kind, mask in ((RecordKind.EVENTS, gap.event_mask), (RecordKind.CHILDREN, gap.child_mask))
+            for index, source in enumerate(definition.sources)
+            if mask >> index & 1
         )
 
     def plan_copy(
@@ -75,7 +95,8 @@ class CopyPlanner:
 
     def _get_last_block(self, definition: ChainDefinition, source_bit: int) -> int:
         origins = self._find_origins(definition.sources[source_bit.bit_length() - 1].fingerprint)
-        return min(map(self._get_prefix_end, origins.items()), default=-1)
+        sound_ends = (self._get_first_suspect_block(fingerprint) - 1 for fingerprint in origins)
+        return min([*map(self._get_prefix_end, origins.items()), *sound_ends], default=-1)
 
     def _get_prefix_end(self, origin: tuple[str, MatchRule]) -> int:
         fingerprint, rule = origin

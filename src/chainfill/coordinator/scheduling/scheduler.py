@@ -101,7 +101,7 @@ class Scheduler:
         self._has_seen_range_cap = False
         self._state = state
         self._create_id = create_id
-        self._copies = CopyPlanner(state)
+        self._copies = CopyPlanner(state, self.repairs.get_first_suspect_block)
         self._leased = Coverage()
         self._lease_starts: dict[RecordKind, list[tuple[int, str]]] = {kind: [] for kind in RecordKind}
         """The sorted (first block, id) of the tasks that fill a gap."""
@@ -309,6 +309,24 @@ class Scheduler:
             or task.fetch_epoch != self._state.fetch_epoch
             or self._state.is_abandoned(task.branch_epoch, task.last_block)
             or (task.is_repair and not self.repairs.is_pending(task.replaces[0]))
+        ]
+
+    def find_copyable_tasks(self) -> list[str]:
+        """Return the fetches without progress whose blocks can be copied since a repair has ended.
+
+        The provider may have pruned those blocks.
+        """
+        if not (self.leases and any(map(self._copies.has_origins, self._state.definitions))):
+            return []
+        return [
+            task_id
+            for task_id, lease in self.leases.items()
+            if _sends_calls(task := lease.task)
+            and not task.replaces
+            and lease.status.next_block <= task.first_block
+            and self._copies.can_copy_start(
+                lease.definition, Gap(task.first_block, task.last_block, task.event_mask, task.child_mask)
+            )
         ]
 
     def find_costly_discovery(self, range_cap: int | None) -> list[str]:
@@ -542,12 +560,8 @@ class Scheduler:
             return task
         return None
 
-    def _can_copy(self) -> bool:
-        """During a repair, or after a child set has proved wrong, the stored sources are suspect too."""
-        return not self.repairs.has_requests and self.suspect_block < 0
-
     def _lease_copy(self, definition: ChainDefinition) -> Task | None:
-        if not (self._can_copy() and self._copies.has_origins(definition)):
+        if not self._copies.has_origins(definition):
             return None
         timelines = self._list_timelines(definition, *RecordKind)
         plan = self._copies.plan_copy(definition, timelines, self._get_last_block(definition))
@@ -562,8 +576,6 @@ class Scheduler:
         self, definition: ChainDefinition, *kinds: RecordKind
     ) -> list[SourceCoverage]:
         timelines = self._list_timelines(definition, *kinds)
-        if not self._can_copy():
-            return timelines
         return [self._copies.exclude_copied_blocks(definition, timeline) for timeline in timelines]
 
     def _lease(

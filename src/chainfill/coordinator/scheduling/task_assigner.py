@@ -120,6 +120,9 @@ class TaskAssigner:
             chain.cancels_tasks = False
             for task_id in self._scheduler.find_obsolete_tasks():
                 self.cancel_task(task_id)
+        if is_heartbeat_due:
+            for task_id in self._scheduler.find_copyable_tasks():
+                self.cancel_task(task_id)
         is_broadcast = is_heartbeat_due and self._broadcast_update_count != chain.update_count
         if is_broadcast:
             self._broadcast_update_count = chain.update_count

@@ -1,0 +1,79 @@
+"""A repair keeps only its suspect blocks from being copied, and only while it lasts."""
+
+from itertools import count
+
+import pytest
+
+from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
+from chainfill.metastore.manifest import ProposeDefinition
+from chainfill.metastore.operations import ChildSetChange, InvalidateSources
+from chainfill.metastore.repair_requests import RepairRequest
+from tests.coordinator.test_repair_tracker import activate_definition, build_definition
+from tests.coordinator.test_unneeded_blocks import EVENTS, build_record, create_state
+from tests.query.stored_chain import parse_definition
+
+SOURCE = '[sources.Token]\nevents = {}\nchains.test.addresses = "*"\n'
+WIDE, NARROW = (parse_definition(SOURCE.format(events)) for events in (["A()", "B()"], ["A()"]))
+
+
+def create_scheduler(is_origin_removed=False):
+    """The origin has the objects "0" and "10", with the blocks 0-9 and 10-19."""
+    records = [build_record(str(first), EVENTS, first, first + 9, 0b1, WIDE) for first in (0, 10)]
+    state, task_ids = create_state(WIDE, records), map(str, count())
+    if is_origin_removed:
+        activate_definition(state, build_definition("Other"))
+    state.apply(state.sequence + 1, [ProposeDefinition(NARROW)])
+    return Scheduler(state, lambda: next(task_ids))
+
+
+def lease_tasks(scheduler):
+    """Return the blocks of each copy of the pending config, and the first block of its fetches."""
+    tasks = iter(lambda: scheduler.lease_task(ProviderLimits(), 1 << 30), None)
+    tasks = [task for task in tasks if task.definition_version == NARROW.version and not task.replaces]
+    copied_ranges = [(task.first_block, task.last_block) for task in tasks if task.inputs]
+    return copied_ranges, min((task.first_block for task in tasks if not task.inputs), default=None)
+
+
+@pytest.mark.parametrize(
+    ("repair_request", "expected"),
+    [
+        (RepairRequest("test", None, 15, 16, "command"), ([(0, 14)], 15)),
+        (RepairRequest("test", "10"), ([(0, 9)], 10)),
+        (RepairRequest("test", "a page of calls"), ([(0, 19)], None)),
+    ],
+)
+def test_blocks_below_a_repair_are_copied(repair_request, expected):
+    (scheduler := create_scheduler()).repairs.add_request(repair_request)
+
+    assert lease_tasks(scheduler) == expected
+    assert scheduler.find_copyable_tasks() == []
+
+
+def test_blocks_below_a_wrong_child_are_copied():
+    scheduler = create_scheduler()
+    for number in 12, 17:
+        scheduler.repairs.handle_commit(
+            InvalidateSources(ChildSetChange("", number, ""), 0, frozenset(), (), 0)
+        )
+        scheduler.suspect_block = number
+
+    assert lease_tasks(scheduler) == ([(0, 11)], 12)
+
+
+def test_blocks_from_a_lost_record_of_a_removed_source_on_are_fetched():
+    scheduler = create_scheduler(is_origin_removed=True)
+    scheduler.repairs.add_request(request := RepairRequest("test", "10"))
+    scheduler.repairs.finish_request(request)
+
+    assert lease_tasks(scheduler) == ([(0, 9)], 10)
+
+
+def test_fetch_that_has_not_begun_gives_way_to_a_copy_when_the_object_returns():
+    (scheduler := create_scheduler()).repairs.add_request(request := RepairRequest("test", "0"))
+    assert lease_tasks(scheduler) == ([], 0)
+
+    scheduler.repairs.cancel_request(request)
+    for task_id in scheduler.find_copyable_tasks():
+        scheduler.release_task(task_id)
+
+    assert lease_tasks(scheduler) == ([(0, 19)], None)
