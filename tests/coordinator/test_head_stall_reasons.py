@@ -1,7 +1,12 @@
 """Each lasting refusal of `latest` has a true reason, and a catch-up that advances has none."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from chainfill.coordinator.head.fork_choice import ForkChoice
+from chainfill.coordinator.head.stall_monitor import StallMonitor
+from chainfill.metastore.manifest import BlockId
 from tests.coordinator.test_head_simulation import Scenario, Simulation
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
@@ -56,3 +61,26 @@ def test_frequent_reorgs_do_not_restart_a_catch_up_under_a_rate_limit(seed):
         assert len(reasons) < 90
 
     assert sum(map(bool, reasons)) < 0.2 * len(reasons)
+
+
+@pytest.mark.parametrize(
+    ("error_times", "expected_time"), [([8, 9], 29), (range(1, 40), 11), (range(9, 40), 14)]
+)
+def test_error_in_a_catch_up_is_a_stall_once_it_has_lasted_or_nothing_is_committed_for_long(
+    error_times, expected_time
+):
+    """A reorg causes errors for a second or two, and under a low rate limit the next commit takes 15 s."""
+    simulation = Simulation(Scenario([[0]], 0), seed=1)
+    simulation.run(5, has_faults=False)
+    state = simulation.world.state
+    source = SimpleNamespace(last_head=SimpleNamespace(header=BlockId(state.tip.number + 100, b"")))
+    source.is_awaited = False
+    follower = SimpleNamespace(is_following=True, sources=[source], choice=ForkChoice())
+    monitor, stall_times = StallMonitor(state, follower, [], now=0), []
+
+    for now in range(40):
+        if now in error_times:
+            monitor.record_error("its head has changed", now)
+        stall_times += [now] * bool(monitor.describe_stall(None, now))
+
+    assert stall_times == list(range(expected_time, 40))

@@ -29,7 +29,7 @@ class StallMonitor:
         self.report_time = now
         self._state, self._follower, self._schedules = state, follower, schedules
         self._start_time = self._progress_time = self._readable_time = now
-        self._refusal_start_time = math.inf
+        self._refusal_start_time = self._first_error_time = math.inf
         self._last_error = self._rollback_error = "", -math.inf
         self._reports: deque[tuple[float, int]] = deque(maxlen=64)
         """The start of the poll and the head of each recent report."""
@@ -39,6 +39,7 @@ class StallMonitor:
         self._progress_time = self._progress_time if self.error else now
 
     def record_error(self, error: str, now: float) -> None:
+        self._first_error_time = self._first_error_time if self.error else now
         self.error = error
         self._last_error = error, now
         if "the rollback waits" in error:
@@ -64,7 +65,11 @@ class StallMonitor:
         follower, state = self._follower, self._state
         is_urgent = follower.is_following or state.tip is None or follower.choice.reason is not None
         is_urgent = is_urgent or all(schedule.has_failed for schedule in self._schedules)
-        urgent_seconds = LIVE_SILENCE_SECONDS if self._is_catching_up() else STALL_SECONDS
+        urgent_seconds = STALL_SECONDS
+        if self._is_catching_up():
+            # Its commits are rare, so the brief errors of a reorg would count until the next one.
+            is_lasting = self._last_error[1] - self._first_error_time >= STALL_SECONDS
+            urgent_seconds = LIVE_SILENCE_SECONDS if is_lasting else BACKFILL_SILENCE_SECONDS
         is_failing = now - self._progress_time > (urgent_seconds if is_urgent else BACKFILL_SILENCE_SECONDS)
         if is_failing and self.error and (network_reason is None or "accept-reorg" in self.error):
             return self.error
