@@ -274,6 +274,28 @@ async def test_config_change_ends_only_a_watch_that_it_no_longer_covers(
     assert swaps.removed == transfers.removed == []
 
 
+@with_both_clients
+@pytest.mark.parametrize("end_block", [105, 110])
+async def test_end_block_of_the_chain_ends_a_watch_and_removes_no_log(
+    deployment, servers, leader, client_type, end_block
+):
+    clients = [
+        await client_type.create(servers, SWAPS | {"fromBlock": hex(100)} | fields)
+        for fields in ({}, {"toBlock": hex(105)})
+    ]
+    await clients[0].wait_for_logs(list_logs(leader, 100))
+    await clients[1].wait_for_logs(list_logs(leader, 100, 105))
+    config = parse_config(CONFIG_TEXT.replace("chain_id", f"end_block = {end_block}\nchain_id"), Path())
+    await apply_config(deployment.store, CONFIG_KEY, config)
+    await leader.propose_config(config)
+    await leader.commit(ActivateDefinition())
+
+    await expect_filter_not_found(clients[0])
+
+    assert not await clients[1].receive_logs()
+    assert clients[0].removed == clients[1].removed == []
+
+
 @pytest.mark.slow
 @with_both_clients
 async def test_child_whose_creation_is_abandoned_loses_its_logs(servers, leader, monkeypatch, client_type):

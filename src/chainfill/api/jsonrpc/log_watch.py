@@ -85,6 +85,10 @@ def _is_indexing(reader: ChainReader) -> bool:
     return reader.get_indexing_state()[0] not in ("live", "complete")
 
 
+def _get_end_block(definition: ChainDefinition) -> int:
+    return MAX_BLOCK if definition.end_block is None else definition.end_block
+
+
 def _can_become_covered(reader: ChainReader, criteria: Criteria, error: UncoveredFilterError) -> bool:
     if isinstance(error, LateChildError):
         return error.is_undecided
@@ -282,7 +286,14 @@ class LogWatch:
                 raise FilterNotFoundError(str(error)) from None
             return -1
         state.uncovered_time = None
-        return covered_block
+        return min(covered_block, _get_end_block(snapshot.definition))
+
+    def _check_end_block(self, snapshot: Snapshot) -> None:
+        """End a watch that has passed the chain's `end_block`, unless a pending config raises that."""
+        pending = self._chain.reader.replica.state.pending_query_definition
+        end_block = max(map(_get_end_block, filter(None, (snapshot.definition, pending))))
+        if end_block < self._follower.next_block <= self._to_block:
+            raise FilterNotFoundError(f"The chain is indexed only through its end_block, {end_block}.")
 
     async def _find_last_unchanged_block(self, snapshot: Snapshot, ancestor_block: int) -> int | None:
         """Compare the sent logs with the stored ones, since a change names a superset of its rows.
@@ -385,6 +396,7 @@ class LogWatch:
     async def _read_new_logs(self, snapshot: Snapshot, hold_bytes: Callable[[int], None]) -> Sequence[bytes]:
         follower, is_finalized_only = self._follower, self._criteria.fields.to_block == "finalized"
         reader = self._chain.reader
+        self._check_end_block(snapshot)
         last_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
         if last_block is None or (last_block := min(last_block, self._to_block)) < follower.next_block:
             return ()
