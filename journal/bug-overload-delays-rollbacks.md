@@ -21,7 +21,14 @@ A subscription's removed logs are also no longer refused by the limit on unread 
 **A wrong result.** The first run with 12,000 streams gave 0.4 s, with the measured streams connected first. Connecting them last showed that most streams had never started: a change to the scheduler ranked streams that connect together as a burst,
 and they waited 70 s. With that fixed, the latest `rollback` took 4.3 s and the longest silence 17 s, since heartbeats were not counted while the feed woke its subscribers. A change now also ends a round of heartbeats, and gets more of the loop.
 
-**What remains.** A round over 12,000 streams takes seconds. A `stale` begins 4.4 s after the last confirmation, so the last of that many streams can get it after more than 5 s. That was not measured.
+**A late `stale`.** It began 4.4 s after the last confirmation, because the grace for a block whose confirmation follows by a commit also applied to an expired one. It now begins after 4 s, and a stream in the broadcast skips the check of its cursor.
+
+| 12,000 streams and 3,000 lookups a second on one core of a busy machine; the provider paused four times | d512908d | Now |
+|---|---|---|
+| From the first `stale` to the last | 0.78 to 0.87 s | 0.55 to 0.62 s |
+| The last one after the last confirmation, as the sum with its start and a check every 0.1 s | up to 5.4 s | up to 4.7 s |
+
+By extrapolation, 5 s are exceeded from about 18,000 streams on one process, whose limit is 20,000. An earlier start under load was not tried: a healthy chain's confirmation is often 2 to 3 s old, and each needless `stale` is another round.
 
 **Cost.** A chain with streams is checked ten times a second. Under overload, heartbeats come every two to four seconds. In the run with 12,000 streams, 3,605 lookups were answered instead of 9,474, and the streams got fewer events.
 

@@ -75,6 +75,22 @@ async def test_stream_becomes_stale_while_the_broadcast_reads(server, leader, mo
     await subscriber.read_until("stale")
 
 
+@pytest.mark.slow
+async def test_expired_confirmation_gets_no_grace_period(deployment, leader, monkeypatch):
+    """A round over thousands of streams needs the rest of the 5 seconds."""
+    monkeypatch.setattr(live_feed, "STALE_GRACE_SECONDS", 3600)
+    await leader.save_blocks(0, 100)
+    await leader.mine_blocks(10)
+    subscriber = await (await deployment.start_server()).subscribe(from_block=100)
+    await subscriber.read_until("events", to_block=110)
+    await subscriber.read_until("heartbeat", to_block=110, stale=False)
+    await subscriber.read_until("heartbeat", to_block=110, stale=False)
+
+    leader.is_reporting = False
+
+    await subscriber.read_until("stale")
+
+
 async def test_page_that_was_read_before_a_rollback_is_not_sent_after_it(server, leader, monkeypatch):
     monkeypatch.setattr("chainfill.api.routes.stream.LARGE_RESPONSE_BYTES", 0)  # The stream reads by itself.
     subscriber = await server.subscribe(from_block=0)

@@ -20,7 +20,7 @@ from chainfill.query.transactions.scans import join_page
 HEARTBEAT_SECONDS = 1.0
 CHECK_INTERVAL_SECONDS = 0.1
 STALE_GRACE_SECONDS = 0.4
-"""The confirmation of a new block or branch may follow it by a commit."""
+"""The confirmation of a new block or branch may follow it by a commit. An expired one gets no grace."""
 MAX_SHARED_BLOCKS = 128
 MAX_SHARED_ROWS = 10_000
 RETAINED_READS = 8
@@ -70,11 +70,14 @@ class LiveFeed:
         self._heartbeat_time = time.monotonic()
         self.is_closed = False
         self._confirmation_time = -math.inf
+        self._expiry_time = math.inf
+        """Of the confirmation that the watermark had at `_confirmation_time`, if it had one."""
 
     @property
     def is_stale(self) -> bool:
         """Computed on each use, because a subscriber may run first after a start or a pause."""
-        return time.monotonic() - self._confirmation_time > STALE_GRACE_SECONDS and not self._is_confirmed()
+        end_time = min(self._confirmation_time + STALE_GRACE_SECONDS, self._expiry_time)
+        return time.monotonic() > end_time and not self._is_confirmed()
 
     def is_block_stale(self, block_number: int) -> bool:
         """A subscriber keeps its blocks if the watermark falls because of blocks below its range."""
@@ -149,7 +152,9 @@ class LiveFeed:
                 watermark_sequence = state.sequence
                 watermarks = [state.get_watermark(definition) for definition in state.definitions]
             if self._is_confirmed():
+                fresh_seconds = self._get_fresh_seconds()
                 self._confirmation_time = now
+                self._expiry_time = now + fresh_seconds if fresh_seconds > 0 else math.inf
             self._count_heartbeat(now)
             confirmed_block = state.confirmation.confirmed_block if state.confirmation else None
             summary = (

@@ -220,7 +220,11 @@ class _Subscription:
         reader = self._chain.reader
         if self._broadcast_version != get_history_version(reader):
             self._broadcast_version = None
-        if (snapshot := reader.find_loaded_snapshot(self._selection, self._follower.cursor)) is not None:
+        if self._broadcast_version is None:
+            snapshot = reader.find_loaded_snapshot(self._selection, self._follower.cursor)
+        else:
+            snapshot = reader.get_active_snapshot()
+        if snapshot is not None:
             if self._broadcast_version is None:
                 self._follow_changes(snapshot)
             (self._add_status_messages if is_late else self._update_staleness)(snapshot)
