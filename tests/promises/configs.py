@@ -49,3 +49,9 @@ def is_in_initial_config(item, early_addresses):
     if item["source"] == "V2Pair":
         return item["address"] not in early_addresses
     return item["source"].startswith("V3") and item["event"] != "Mint"
+
+
+def is_child_in_initial_config(child):
+    if child["source"] == "V2Pair":
+        return child["creation_block"] >= INITIAL_START_BLOCK
+    return child["source"] == "V3Pool"

@@ -7,7 +7,7 @@ import math
 import random
 import time
 
-from tests.promises.configs import UNCHANGED_SOURCES
+from tests.promises.configs import UNCHANGED_SOURCES, is_child_in_initial_config
 from tests.promises.history import Fault, LogFault, Operation
 from tests.promises.node import FAULT_SECONDS, METADATA_NODE_COUNT, ROLES
 from tests.promises.promises import Promise
@@ -202,6 +202,8 @@ class Operator:
         if location == "finality":
             return self._chain.finalized_block
         children = (await self._chain.control.get("/children", from_block=1_000, to_block=19_000))["children"]
+        if self._variant == "initial":
+            children = [child for child in children if is_child_in_initial_config(child)]
         return self._generator.choice(children)["creation_block"] - FAULTY_BLOCK_COUNT // 2
 
     async def _wait_for_false_event(self, first_block, last_block):
