@@ -18,6 +18,7 @@ from chainfill.runtime.errors import ChainfillError
 from tests.api.deployment import LOCAL_API_KEY, Deployment
 from tests.api.scripted_leader import CONFIG_TEXT
 from tests.api.test_access import build_headers, wait_for_response
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.harness.waiting import wait_until_async
 from tests.supervisor.nodes import NodeCluster
 
@@ -93,6 +94,20 @@ async def test_commands_fail_and_name_a_process_that_is_cut_off(cluster, monkeyp
     cluster.proxy.is_connected.set()
     await wait_for_response(cluster.server, 401, token)
     assert (await cluster.run_keys_command("revoke", "alice")).exit_code == 0
+
+
+@mark_known_issue("A process that is cut off from etcd uses its last keys for an hour")
+async def test_process_that_is_cut_off_does_not_serve_a_revoked_key(cluster, monkeypatch):
+    token = (await cluster.run_keys_command("create", "alice")).stdout.strip()
+    await wait_for_response(cluster.server, 200, token)
+    cluster.proxy.is_connected.clear()
+    monkeypatch.setattr(keys, "CONFIRMATION_TIMEOUT_SECONDS", 2)
+
+    await cluster.run_keys_command("revoke", "alice")
+
+    await wait_for_response(cluster.connected_server, 401, token)
+    async with cluster.server.request("events", to_block=9, headers=build_headers(token)) as response:
+        check_expected(response.status != 200, "the revoked key is served")
 
 
 async def test_process_that_is_cut_off_refuses_before_its_lease_is_deleted(cluster, monkeypatch):

@@ -8,6 +8,7 @@ import pytest
 
 from chainfill.supervisor.config_warning import ConfigComparison
 from chainfill.supervisor.data_directory import CONFIG_WARNING_FILE
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.supervisor.config_steps import format_config, parse_notation
 
 EDITS = [
@@ -208,3 +209,24 @@ async def test_each_kind_of_edit(config_steps, tmp_path, steps, expected):
 @pytest.mark.parametrize(("steps", "expected"), OTHER_CASES)
 async def test_sequence(config_steps, tmp_path, steps, expected):
     await check_case(config_steps, tmp_path, steps, expected)
+
+
+@mark_known_issue("--replace-secret cannot tell a wrong secret from a new one")
+async def test_applied_urls_survive_a_start_with_a_wrong_secret_and_replace_secret(config_steps):
+    await config_steps.run_steps("start: a/file; apply: a/applied")
+    secret = config_steps.secret
+    await config_steps.run_steps("rekey: a/file")
+
+    config_steps.secret = secret
+    await config_steps.start_node("x", replaces_secret=True)
+
+    chains = (await config_steps.open_active_config()).config.chains
+    check_expected(chains == parse_notation("a/applied").chains, "the applied URL is erased")
+
+
+@mark_known_issue("A file with a new time is an edit")
+async def test_outdated_file_that_is_copied_anew_does_not_revert_an_apply(config_steps):
+    await config_steps.run_steps("start: A; apply: A B; start: A B; start: A")
+
+    chains = (await config_steps.open_active_config()).config.chains
+    check_expected(chains == parse_notation("A B").chains, "the applied source is removed")
