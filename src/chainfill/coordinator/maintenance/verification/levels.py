@@ -9,7 +9,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, select_sources
 from chainfill.metastore.manifest import RecordKind, SetAssurance
 from chainfill.model.assurance import AssuranceLevel
-from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.protocol import VerificationMethod, VerificationReport, VerificationTask
 
 MAX_RANGE_COUNT = 64
@@ -90,15 +90,37 @@ def is_recheck_new(state: ChainState, definition: ChainDefinition) -> bool:
     )
 
 
+def list_returning_sources(state: ChainState, definition: ChainDefinition) -> list[Source]:
+    """Return the sources for which `definition` requires the recheck, and a replaced config did not."""
+    if (active := state.definition) is None or definition.required_level is not AssuranceLevel.RECHECKED:
+        return []
+    active_fingerprints = {source.fingerprint for source in active.sources}
+    if not (added := [item for item in definition.sources if item.fingerprint not in active_fingerprints]):
+        return []
+    served_fingerprints = {
+        part.fingerprint
+        for item in state.previous_definitions.values()
+        if item.required_level < AssuranceLevel.RECHECKED
+        for part in item.parts.sources
+    }
+    return [source for source in added if source.fingerprint in served_fingerprints]
+
+
 def list_waivers(state: ChainState, history_start: int) -> list[SetAssurance]:
     """A config that begins to require the recheck does not wait for served blocks that no endpoint has."""
     active, pending = state.definition, state.pending_definition
-    if active is None or pending is None or not is_recheck_new(state, pending):
+    if active is None or pending is None:
         return []
-    ends = state.get_watermark(active), state.get_saved_block(pending), history_start - 1
-    last_block = min(-1 if end is None else end for end in ends)
-    if last_block <= state.assurance.get_servable_end(RECHECKED_MARK, pending.sources):
-        return []
-    fingerprints = tuple(source.fingerprint for source in pending.sources)
-    level, kinds = AssuranceLevel.FETCHED, tuple(RecordKind)
-    return [SetAssurance(fingerprints, 0, last_block, level, kinds, (WAIVED_MARK,), False)]
+    groups: list[tuple[Sequence[Source], list[int | None]]] = [
+        ([source], [state.coverage.get_prefix_end(kind, source) for kind in RecordKind])
+        for source in list_returning_sources(state, pending)
+    ]
+    if is_recheck_new(state, pending):
+        groups = [(pending.sources, [state.get_watermark(active), state.get_saved_block(pending)])]
+    waivers, level, kinds = [], AssuranceLevel.FETCHED, tuple(RecordKind)
+    for sources, ends in groups:
+        last_block = min(-1 if end is None else end for end in (*ends, history_start - 1))
+        if last_block > state.assurance.get_servable_end(RECHECKED_MARK, sources):
+            fingerprints = tuple(source.fingerprint for source in sources)
+            waivers.append(SetAssurance(fingerprints, 0, last_block, level, kinds, (WAIVED_MARK,), False))
+    return waivers

@@ -28,6 +28,7 @@ from chainfill.coordinator.maintenance.verification.levels import (
     is_recheck_new,
     list_evidence,
     list_promotions,
+    list_returning_sources,
     list_waivers,
 )
 from chainfill.coordinator.maintenance.verification.passes import (
@@ -526,7 +527,11 @@ class VerificationPlanner:
     def _needs_search(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         """See `VerificationTask.searches_history`."""
         is_due = own_pass.is_failing or not own_pass.has_searched
-        return is_due and own_pass in self.rechecks and is_recheck_new(self._state, definition)
+        if not (is_due and own_pass in self.rechecks):
+            return False
+        return is_recheck_new(self._state, definition) or bool(
+            list_returning_sources(self._state, definition)
+        )
 
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition) -> bool:
         if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
