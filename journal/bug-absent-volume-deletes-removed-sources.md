@@ -23,7 +23,7 @@ the source returns. The descendants of a marked source with children are marked 
 | End the request and remember nothing | Rejected. The merge planner would choose the same unreadable run for good, and a copy from it would never end |
 | End the request, and keep the key in the leader's memory | Chosen. Merges and copies avoid the record, and a check every 10 s notices its return |
 
-**Cost.** A source that returns with false events stalls the chain until the operator runs the `repair` of the reason. It used to be fetched again unasked.
+**Cost.** A source that returns with false events stalls the chain until the operator runs the `repair` of the reason. It used to be fetched again unasked, for which reason an earlier review had rejected the marks. But a loss is worse than a stall that names its remedy.
 A segment that is really lost counts as missing until `prune`, and if its source returns, reads get 503 until it is repaired. The returning source fetches only the marked blocks
 again, and no longer all later ones. No new format.
 

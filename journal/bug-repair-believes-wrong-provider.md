@@ -10,13 +10,15 @@ Now the chain decides, and not the kind of failure: where roots are usable, a re
 
 **Rejected.** Refusing to remove any event of a `proven` block. 0.2.0 has labeled wrong blocks as proven, and a stored branch may have been abandoned. `repair` is the remedy for both, so only fresh evidence may overrule it.
 
+**A refused removal stalled the chain for good**, since no command cancels a repair. The leader now gives up once nothing else has been left for 60 s, as it does for pruned blocks,
+and the stored events stay. Other failures still wait, or an outage would cancel a repair. `test_command_is_abandoned_once_only_refused_removals_are_left` shows both.
+
 **What remains.**
 
 | | Why |
 |---|---|
 | The chain has no usable root, or all endpoints forge the header too | Their answers equal those of an honest provider that corrects false stored logs, which is the command's purpose. A strict xfail shows it |
 | Only one removed log in each of a segment's first 16 changed blocks is checked | That bounds the calls. If all of those are false, later right ones can go with them |
-| `repair` deletes removed sources' events from its range on | Marking them as unchecked would keep them. But the automatic check at their return may remove no row, so a false one would stall that config until another `repair`. Their derived rows are now kept until `prune` |
 | `prune --inherited` beside an original that is only switched off | Nothing in the bucket tells it from one that is gone. The option is the operator's statement of that |
 
 **Test.** `tests/end_to_end/test_proven_removal.py`.

@@ -9,6 +9,7 @@ from chainfill.coordinator.maintenance import suspect_ranges
 from chainfill.coordinator.maintenance.repair.tracker import (
     MAX_RETRY_SECONDS,
     PRUNED_TIMEOUT_SECONDS,
+    STALL_FAILURE_COUNT,
     RepairTracker,
 )
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
@@ -32,7 +33,7 @@ from chainfill.metastore.manifest import (
     SuspectRange,
 )
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Prune, Reorg, build_mutations
-from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.repair_requests import REFUSED_REMOVAL, RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import DEFINITION
@@ -120,6 +121,26 @@ def test_command_for_pruned_blocks_is_abandoned(
         tracker.add_creation_change(12, 12)
     assert tracker.explain_abandonment(request, oldest_block, 0.0) is None
     assert bool(tracker.explain_abandonment(request, oldest_block, PRUNED_TIMEOUT_SECONDS)) == is_abandoned
+
+
+@pytest.mark.parametrize(
+    ("command_id", "second_error", "is_abandoned"),
+    [("command", REFUSED_REMOVAL, True), ("command", "HTTP 503", False), ("", REFUSED_REMOVAL, False)],
+)
+def test_command_is_abandoned_once_only_refused_removals_are_left(
+    state, command_id, second_error, is_abandoned
+):
+    tracker = RepairTracker(state)
+    tracker.add_request(request := RepairRequest("test", None, 5, 15, command_id))
+    finish_attempt(state, tracker, "children")
+    for record_id, error in [("low", REFUSED_REMOVAL), ("high", second_error)] * STALL_FAILURE_COUNT:
+        assert tracker.explain_abandonment(request, 0, 0.0) is None
+        tracker.start_attempt("attempt", state.records[record_id])
+        tracker.record_failure("attempt", error)
+
+    assert tracker.explain_abandonment(request, 0, 100.0) is None
+    reason = tracker.explain_abandonment(request, 0, 100.0 + PRUNED_TIMEOUT_SECONDS)
+    assert (REFUSED_REMOVAL in (reason or ""), bool(reason)) == (is_abandoned, is_abandoned)
 
 
 def test_rejected_repair_stalls_and_is_retried_later(state, tracker):

@@ -69,7 +69,13 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
             if record.first_block <= max(required_block, last_block)
         }
 
-    await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)
+    try:
+        await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)
+    except ChainfillError as error:
+        raise ChainfillError(
+            f"{error} The leader gives up on pruned blocks and refused removals after a minute, "
+            "so repeat the command in those cases."
+        ) from error
     if failures := await take_repair_failures(store, request):
         raise ChainfillError(
             "The repair is incomplete. These keep their stored values:\n"

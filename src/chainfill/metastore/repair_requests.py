@@ -10,6 +10,9 @@ from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import RepairProgress
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_key_range
 
+REFUSED_REMOVAL = "so the stored events are kept"
+"""Part of the error of a task whose rows lack a stored log that may be true."""
+
 _PREFIX = "repairs/"
 _FAILURE_PREFIX = "repair_failures/"
 

@@ -13,6 +13,7 @@ from msgspec import UNSET
 from chainfill.ingest.blocks.block_readings import query_by_range
 from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks
 from chainfill.metastore.operations import RemovedLog
+from chainfill.metastore.repair_requests import REFUSED_REMOVAL
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
@@ -89,7 +90,7 @@ async def find_removal_objection(
         if _Evidence.PROVEN in evidence:
             return (
                 f"eth_getLogs omits or alters a stored log of block {number} that its receiptsRoot proves, "
-                "so the stored events are kept; apply a config with a complete endpoint"
+                f"{REFUSED_REMOVAL}; apply a config with a complete endpoint"
             )
         is_vouched = all(
             item.history_start_block is not UNSET and item.history_start_block <= number for item in endpoints
@@ -101,6 +102,6 @@ async def find_removal_objection(
         ):
             return (
                 f"eth_getLogs lacks a stored log of block {number}, and no endpoint shows that it has that "
-                "block, so the stored events are kept; add an archive endpoint, or set history_start_block"
+                f"block, {REFUSED_REMOVAL}; add an archive endpoint, or set history_start_block"
             )
     return None

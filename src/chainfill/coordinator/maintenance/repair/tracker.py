@@ -10,7 +10,8 @@ Rules:
 - A record whose attempt has failed is retried with exponential backoff.
 - A creation shows in several records, which are replaced one by one. So once a request finds a changed one,
   it includes them all, and from that block on the watermark stays below the blocks that it has yet to fetch.
-- An operator's request is abandoned if it needs blocks that every endpoint has pruned.
+- An operator's request is abandoned if it needs blocks that every endpoint has pruned, or if only
+  records are left whose removals of events are refused.
 - A record is repaired if a definition needs some of its blocks. Otherwise it stays: its object may return.
 - Removed sources keep their rows. Those that may be wrong are marked, and repaired when they are used again.
 - A new leader continues a request from its `RepairProgress`.
@@ -37,7 +38,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.needed_blocks import find_last_needed_block, get_needed_range
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
-from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.repair_requests import REFUSED_REMOVAL, RepairRequest
 from chainfill.metastore.source_dependencies import (
     find_unused_fingerprints,
     find_used_fingerprints,
@@ -50,7 +51,7 @@ MAX_RETRY_SECONDS = 20.0
 """The watermark waits for a repair, so a stall outlasts its cause by up to this long."""
 STALL_FAILURE_COUNT = 3
 PRUNED_TIMEOUT_SECONDS = 60.0
-"""An operator's request waits this long for pruned blocks, whose endpoints are tested again meanwhile."""
+"""An operator's request waits this long for pruned blocks or refused removals, which are tried again."""
 
 
 class RepairTarget(NamedTuple):
@@ -100,8 +101,8 @@ class RepairTracker:
         self._added_blocks: defaultdict[RepairRequest, set[tuple[str, int]]] = defaultdict(set)
         self._creation_changes: dict[RepairRequest, BlockSet] = {}
         self._inherited_attempt_ids: dict[RepairRequest, frozenset[str]] = {}
-        self._pruned_times: dict[RepairRequest, float] = {}
-        """Since when each request has needed a pruned block."""
+        self._obstacle_times: dict[RepairRequest, float] = {}
+        """Since when each request has needed a pruned block, or only refused removals."""
         self._first_invalidated_block = MAX_BLOCK + 1
 
     @property
@@ -200,17 +201,31 @@ class RepairTracker:
         self._added_blocks.pop(request, None)
         self._creation_changes.pop(request, None)
         self._inherited_attempt_ids.pop(request, None)
-        self._pruned_times.pop(request, None)
+        self._obstacle_times.pop(request, None)
 
     def explain_abandonment(self, request: RepairRequest, oldest_block: int, now: float) -> str | None:
         """Return why `request` has to be cancelled. Once it has changed a creation, it must be completed."""
-        first_block = self.get_first_pending_block(request)
-        if not request.command_id or request in self._creation_changes or first_block >= oldest_block:
-            self._pruned_times.pop(request, None)
+        is_optional = request.command_id and request not in self._creation_changes
+        if not is_optional or (obstacle := self._describe_obstacle(request, oldest_block)) is None:
+            self._obstacle_times.pop(request, None)
             return None
-        if now < self._pruned_times.setdefault(request, now) + PRUNED_TIMEOUT_SECONDS:
+        if now < self._obstacle_times.setdefault(request, now) + PRUNED_TIMEOUT_SECONDS:
             return None
-        return f"the events from block {first_block} on: no endpoint has the blocks below {oldest_block}"
+        return f"the events from block {self.get_first_pending_block(request)} on: {obstacle}"
+
+    def _describe_obstacle(self, request: RepairRequest, oldest_block: int) -> str | None:
+        """Return why no further attempt with the same endpoints can complete `request`."""
+        if self.get_first_pending_block(request) < oldest_block:
+            return f"no endpoint has the blocks below {oldest_block}"
+        refusals = {
+            key: failure.stall_reason
+            for key, failure in self._failures.items()
+            if failure.stall_reason and REFUSED_REMOVAL in failure.stall_reason
+        }
+        pending = self._pending[request]
+        records = (record for record, _ in self._iterate_pending_records(0) if pending.overlaps(record))
+        record_ids = list(dict.fromkeys(record.id for record in records)) if refusals else []
+        return refusals[record_ids[0]] if record_ids and refusals.keys() >= set(record_ids) else None
 
     def is_complete(self, request: RepairRequest) -> bool:
         return not any(self._iterate_ranges(self._pending[request], RecordKind))
