@@ -23,7 +23,17 @@ The checksum also replaces the test of whether one timeline's parts contain the 
 or copies of them, and a block in which no transaction was replaced. For a lost segment, and for calls of a source that was fetched again, that is an assumption: it fails only if the stored logs were
 of an abandoned branch or had a wrong transaction hash, and nothing has noticed. My first version refused any row in a changed block. An independent tester (a model) showed that a corrected `Sync` log
 then made the calls of the same block's `Swap` unreadable in an upgraded store.
-Rewriting all old pages with checksums would remove it. I did not, since the leader would read every stored log once more.
+
+**Checksums for those rows.** They still became unreadable after a deep reorg, a changed transaction hash in their block, or a lost segment that returned with other logs.
+
+| Option | Outcome |
+|---|---|
+| Trust the position on the same branch | Rejected. The change in a lost segment may be just a wrong index or hash, and the row would then be another transaction's |
+| Compute the checksums before the commit of a change | Rejected. A lost segment has no logs left to read, and a rollback must not wait |
+| Rewrite the old pages in the background | Chosen. No value changes, so nothing is published and no call is made |
+
+No metadata tell a page's format, so each timeline's pages are read once, and one key holds the position. For a page without checksums the leader scans its logs, a quarter of the time.
+The replaced pages stay on disk until the garbage collection, and the next backup copies the new ones. A change that comes before a page's turn is handled as before.
 
 **A wrong guess.** I first matched a transaction's row only by its index, so a repair from an endpoint that numbers transactions differently needed all of them again. Retired rows are now also found by checksum alone.
 Other timelines are not: with 32 bits, a billion new transactions in blocks of 100 would give about 20 false matches.

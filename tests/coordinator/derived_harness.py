@@ -147,6 +147,8 @@ class Leader:
         self.blobs = BlobStore(self.objects, directory / "cache", 1 << 20)
         self.directory = directory
         self.repair_failures = None
+        self.items = {}
+        """Of the metadata store, outside of the log."""
         self.has_backlog = False
         """While it is set, the history is not filled."""
         self._task = None
@@ -162,8 +164,14 @@ class Leader:
             chain=SimpleNamespace(portal=None, definition=SimpleNamespace(name="test")),
             transport=SimpleNamespace(recent_receipts=RecentReceipts()),
         )
+        store = SimpleNamespace(
+            get=AsyncMock(side_effect=self.items.get),
+            transact=AsyncMock(side_effect=lambda _, puts: self.items.update(puts)),
+        )
         self.driver = DerivedDriver(
-            SimpleNamespace(state=self.state, report_corrupt_object=AsyncMock()),
+            SimpleNamespace(
+                state=self.state, report_corrupt_object=AsyncMock(), store=store, chain_key="test-1"
+            ),
             self.committer,
             self.blobs,
             lambda spec, reader: create_fetcher(client, self.provider, spec, reader),

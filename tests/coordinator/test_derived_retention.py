@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from chainfill.coordinator.derived import driver, planning, refetching, runner
+from chainfill.coordinator.derived import checksum_backfill, driver, planning, refetching, runner
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import DerivedTimeline, get_frontier, get_timeline, list_timeline_specs
 from chainfill.metastore.manifest import (
@@ -59,15 +59,22 @@ async def leader(tmp_path, monkeypatch, request):
 
 @pytest.fixture(params=[4, 5], ids=["format_4", "format_5"])
 async def filled_leader(leader, monkeypatch, request):
-    """The rows of format 4 have no checksum."""
+    """The rows of format 4 have no checksum. They get one only with the parameter "upgraded"."""
     with monkeypatch.context() as patch:
-        if request.param == 4:
+        if request.param != 5:
             encode_rows = derived_pages.encode_rows
             patch.setattr(
                 derived_pages, "encode_rows", lambda rows: encode_rows(derived_pages.remove_checksums(rows))
             )
         await leader.index_history(build_definition(), BLOCK_COUNT)
         await leader.start()
+    if request.param == "upgraded":
+        monkeypatch.setattr(checksum_backfill, "PAGE_PAUSE_SECONDS", 0)
+        monkeypatch.setattr(checksum_backfill, "RETRY_SECONDS", 0.02)
+        finished_positions = dict(leader.items)
+        leader.items.clear()
+        await leader.start()
+        await leader.wait_until(lambda: leader.items == finished_positions)
     return leader
 
 
@@ -187,8 +194,23 @@ async def test_renumbered_transactions_keep_their_fields(leader, is_lost):
     await leader.check_rows()
 
 
-async def test_reorg_to_a_block_below_the_fork_keeps_the_rows_of_the_shared_blocks(leader):
-    await leader.index_history(build_definition(), BLOCK_COUNT)
+@pytest.mark.parametrize("filled_leader", ["upgraded"], indirect=True)
+async def test_rows_of_format_4_get_the_checksums_of_a_new_fetch(filled_leader, tmp_path):
+    async def read_rows(leader, spec):
+        pages = get_timeline(leader.state.derived, spec).pages
+        tables = await DerivedReader(leader.blobs).read_pages(pages, includes_checksums=True)
+        return [row for table in tables for row in table.to_pylist()]
+
+    new_leader = Leader(tmp_path / "new")
+    await new_leader.index_history(definition := build_definition(), BLOCK_COUNT)
+    await new_leader.stop()
+    for spec in list_timeline_specs(definition):
+        assert await read_rows(filled_leader, spec) == await read_rows(new_leader, spec) != []
+
+
+@pytest.mark.parametrize("filled_leader", ["upgraded", 5], indirect=True)
+async def test_reorg_to_a_block_below_the_fork_keeps_the_rows_of_the_shared_blocks(filled_leader):
+    leader = filled_leader
     state, provider = leader.state, leader.provider
     provider.blocks[200:] = map(provider.build_logs, range(200, BLOCK_COUNT + 1))
     state.apply(state.sequence + 1, build_mutations(state, Reorg(BlockId(50, bytes(32)), "deep", 0.0)))
@@ -419,7 +441,7 @@ async def test_source_that_is_fetched_with_another_numbering_gets_no_wrong_field
 
 @pytest.mark.parametrize(
     "filled_leader",
-    [pytest.param(4, marks=mark_known_issue("Transaction fields of format 4 have no checksum")), 5],
+    [pytest.param(4, marks=mark_known_issue("Its rows have yet to get their checksums")), "upgraded", 5],
     indirect=True,
 )
 async def test_lost_segment_that_returns_with_a_corrected_log_keeps_its_transaction_fields(filled_leader):

@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from chainfill.metastore.derived import DerivedTimeline, TimelineSpec
 from chainfill.model.logs import LogBatch
+from chainfill.model.transactions.rows import find_rows
 from chainfill.storage import ObjectStoreError
-from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader, remove_checksums
 
 PrefixCommitter = Callable[[int, pa.Table], Awaitable[None]]
 
@@ -84,3 +85,22 @@ def compute_input_checksums(*hash_columns: NDArray[np.uint8]) -> NDArray[np.uint
         checksums = (checksums ^ words) * _MULTIPLIER
         checksums ^= checksums >> np.uint64(32)
     return checksums.astype(np.uint32)
+
+
+async def fill_missing_checksums(rows: pa.Table, scan: AsyncGenerator[LogBatch], is_call: bool) -> pa.Table:
+    """Compute those of format 4 rows from the logs of `scan`, for which the rows were fetched."""
+    column, blocks = rows[CHECKSUM_FIELD.name], rows["block_number"].to_numpy()
+    checksums, is_missing = column.fill_null(0).to_numpy().copy(), column.is_null().to_numpy().copy()
+    async with contextlib.aclosing(scan):
+        async for logs in scan:
+            if is_call:
+                row_indexes = np.flatnonzero(np.isin(blocks, logs.block_number))
+                hashes = [logs.block_hash[logs.block_number.searchsorted(blocks[row_indexes])]]
+            else:
+                selected = np.flatnonzero((row_indexes := find_rows(rows, logs)) >= 0)
+                row_indexes = row_indexes[selected]
+                hashes = [logs.block_hash[selected], logs.transaction_hash[selected]]
+            is_new = is_missing[row_indexes]
+            checksums[row_indexes[is_new]] = compute_input_checksums(*hashes)[is_new]
+            is_missing[row_indexes] = False
+    return remove_checksums(rows).append_column(CHECKSUM_FIELD, pa.array(checksums, mask=is_missing))

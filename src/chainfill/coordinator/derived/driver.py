@@ -219,6 +219,8 @@ class DerivedDriver:
             self._wait_for_commit,
             self._has_backlog,
             self._replica.report_corrupt_object,
+            self._replica.store,
+            self._replica.chain_key,
         )
 
     async def _wait_for_commit(self) -> None:

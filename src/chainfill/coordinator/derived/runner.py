@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from chainfill.coordinator.derived.checksum_backfill import backfill_checksums, pace_scan
 from chainfill.coordinator.derived.page_store import PageStore
 from chainfill.coordinator.derived.planning import (
     StepSizer,
@@ -20,7 +21,13 @@ from chainfill.coordinator.derived.planning import (
     select_decisive_failures,
 )
 from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
-from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher, RowOrigin
+from chainfill.ingest.derived import (
+    FetchRequest,
+    PrefixCommitter,
+    RowFetcher,
+    RowOrigin,
+    fill_missing_checksums,
+)
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import (
@@ -33,9 +40,10 @@ from chainfill.metastore.derived import (
     list_timeline_specs,
 )
 from chainfill.metastore.derived_retention import compute_shared_source_mask
-from chainfill.metastore.manifest import Change
+from chainfill.metastore.manifest import Change, DerivedPage
 from chainfill.metastore.operations import AppendDerivedRows
 from chainfill.metastore.snapshot import Snapshot
+from chainfill.metastore.store import MetadataStore
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.query.errors import QueryError
@@ -44,7 +52,7 @@ from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
-from chainfill.storage.derived_pages import DerivedReader, remove_checksums
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader, remove_checksums
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +85,8 @@ class RunnerContext:
     wait_for_commit: Callable[[], Awaitable[None]]
     has_backlog: Callable[[], bool]
     report_damage: Callable[[str], Awaitable[object]]
+    store: MetadataStore
+    chain_key: str
 
 
 class _Step(NamedTuple):
@@ -109,6 +119,8 @@ class TimelineRunner:
         self._claimed_blocks = BlockSet()
         """Of the running steps."""
         self._claim_lock = asyncio.Lock()
+        self._rewrite_lock = asyncio.Lock()
+        """A merge must not commit rows that it has read before they got their checksums."""
         self._request_deadline = 0.0
         self._failures: dict[int, str] = {}
         """By the first block of the failed step."""
@@ -141,6 +153,8 @@ class TimelineRunner:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._merge_pages())
+            store, key = self._context.store, f"derived_checksums/{self._context.chain_key}/{self.spec.key}"
+            tasks.create_task(backfill_checksums(store, key, self._get_timeline, self._add_checksums))
             if self.spec.identity.is_ordered:
                 tasks.create_task(self._repeat_steps(self._choose_ordered_blocks))
             else:
@@ -461,20 +475,46 @@ class TimelineRunner:
 
     async def _merge_pages(self) -> None:
         while True:
-            definition, pages = self._find_definition(), self._pages.merges.choose_pages(self._get_timeline())
-            if definition is not None and pages:
-                snapshot, blocks = (
-                    self._state.get_snapshot(definition),
-                    (pages[0].first_block, pages[-1].last_block),
+            async with self._rewrite_lock:
+                has_progressed = await self._merge_next_pages()
+            if not has_progressed:
+                await asyncio.sleep(MERGE_INTERVAL_SECONDS)
+
+    async def _merge_next_pages(self) -> bool:
+        """Return whether the next search is due at once."""
+        definition, pages = self._find_definition(), self._pages.merges.choose_pages(self._get_timeline())
+        if definition is None or not pages:
+            return False
+        snapshot, blocks = self._state.get_snapshot(definition), (pages[0].first_block, pages[-1].last_block)
+        step = _Step(snapshot, self._state.fetch_epoch, [blocks], LogBatch.empty())
+        async with self._guard_step(blocks[0]):
+            if (tables := await self._pages.read_merged_pages(pages)) is None:
+                return True
+            if await self._commit_rows(step, pa.concat_tables(tables) if tables else None):
+                self._pages.record_merge(pages)
+                return True
+        return False
+
+    async def _add_checksums(self, page: DerivedPage) -> bool:
+        """Return whether the rows of `page` have them now."""
+        if (definition := self._find_definition()) is None:
+            return False
+        snapshot, blocks = self._state.get_snapshot(definition), (page.first_block, page.last_block)
+        step = _Step(snapshot, self._state.fetch_epoch, [blocks], LogBatch.empty())
+        async with self._guard_step(page.first_block):
+            rows = await self._context.reader.read_page(page, includes_checksums=True)
+            if not rows[CHECKSUM_FIELD.name].null_count:
+                return True
+            if (snapshot.watermark or 0) < page.last_block or self._context.has_backlog():
+                return False
+            spec = next(item for item in list_timeline_specs(definition) if item.key == self.spec.key)
+            scan = pace_scan(self._scan_logs(snapshot, spec, *blocks))
+            rows = await fill_missing_checksums(rows, scan, is_call=spec.call is not None)
+            async with self._rewrite_lock:
+                return self._get_timeline().get_pages(*blocks) == (page,) and await self._commit_rows(
+                    step, rows
                 )
-                step = _Step(snapshot, self._state.fetch_epoch, [blocks], LogBatch.empty())
-                async with self._guard_step(blocks[0]):
-                    if (tables := await self._pages.read_merged_pages(pages)) is None:
-                        continue
-                    if await self._commit_rows(step, pa.concat_tables(tables) if tables else None):
-                        self._pages.record_merge(pages)
-                        continue
-            await asyncio.sleep(MERGE_INTERVAL_SECONDS)
+        return False
 
     @contextlib.asynccontextmanager
     async def _guard_step(self, first_block: int) -> AsyncIterator[list[str]]:

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.ingest.derived import FetchRequest, RowOrigin, compute_input_checksums
+from chainfill.ingest.derived import FetchRequest, RowOrigin, compute_input_checksums, fill_missing_checksums
 from chainfill.ingest.transactions.downloader import Downloader
 from chainfill.ingest.transactions.portal import PortalTransactions
 from chainfill.ingest.transactions.responses import Transaction, read_block_receipts, read_receipt
@@ -20,7 +20,7 @@ from chainfill.model.transactions.rows import build_schema, find_rows
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import ObjectStoreError
-from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader, remove_checksums
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader
 
 MAX_UNSAVED_COUNT = 100_000
 
@@ -116,20 +116,11 @@ class TransactionFetcher:
 
 async def _add_missing_checksums(origin: RowOrigin, rows: pa.Table, logs: LogBatch) -> pa.Table:
     """Compute the checksums of format 4 rows in the blocks of `logs`, from their own stored logs."""
-    column = rows[CHECKSUM_FIELD.name]
-    if origin.scan_logs is None or not column.null_count:
-        return rows
-    checksums, is_missing = column.fill_null(0).to_numpy().copy(), column.is_null().to_numpy().copy()
-    scan = origin.scan_logs(logs.block_number.item(0), logs.block_number.item(-1))
-    with contextlib.suppress(ObjectStoreError):  # An endpoint may still serve the fields.
-        async with contextlib.aclosing(scan):
-            async for batch in scan:
-                indexes = find_rows(rows, batch)
-                selected = np.flatnonzero((indexes >= 0) & is_missing[indexes])
-                hashes = batch.block_hash[selected], batch.transaction_hash[selected]
-                checksums[indexes[selected]] = compute_input_checksums(*hashes)
-                is_missing[indexes[selected]] = False
-    return remove_checksums(rows).append_column(CHECKSUM_FIELD, pa.array(checksums, mask=is_missing))
+    if origin.scan_logs is not None and rows[CHECKSUM_FIELD.name].null_count:
+        scan = origin.scan_logs(logs.block_number.item(0), logs.block_number.item(-1))
+        with contextlib.suppress(ObjectStoreError):  # An endpoint may still serve the fields.
+            return await fill_missing_checksums(rows, scan, is_call=False)
+    return rows
 
 
 def _find_checksums(rows: pa.Table, logs: LogBatch, checksums: NDArray[np.uint32]) -> NDArray[np.int64]:
