@@ -5,6 +5,7 @@ import re
 import pytest
 
 from chainfill.cli.verify_derived import MAX_PART_EVENTS, join_parts
+from chainfill.cli.verify_steps import StoredChain
 from chainfill.runtime.errors import ChainfillError
 from tests.cli.test_verify_references import run_verify
 from tests.harness.scripted_chain import RpcError, build_address, build_log, compute_hash
@@ -82,6 +83,25 @@ def test_derived_rows_are_compared_or_named(testbed):
     with pytest.raises(ChainfillError, match="Not all rows could be compared"):
         run_verify(*arguments)
     assert run_verify(*arguments, "--from-block", "15").exit_code == 0
+
+
+def test_row_that_a_first_event_table_lacks_is_reported_once(testbed, monkeypatch):
+    def read_without_block_10(self, table_name, *blocks):
+        lines = read_call_rows(self, table_name, *blocks).splitlines(keepends=True)
+        return b"".join(
+            line for line in lines if table_name != "first_event" or not re.search(rb',"?10"?,', line)
+        )
+
+    node, read_call_rows = Node(testbed), StoredChain.read_call_rows
+    sources = SOURCES.replace("transaction_fields", "chains.main.start_block = 5\ntransaction_fields")
+    indexer = testbed.start_indexer(testbed.write_config(node.chain.format_config("main") + sources))
+    indexer.wait_for_status(lambda status: status["call_frontier"] == 200, "all calls")
+    monkeypatch.setattr(StoredChain, "read_call_rows", read_without_block_10)
+
+    for first_block, expected in (5, ["10"]), (15, ["30"]), (35, []):
+        result = run_verify(indexer, indexer.config_path, "--from-block", str(first_block))
+        assert re.findall(r"^missing row of calls.first_event: block (\d+)", result.stdout, re.M) == expected
+        assert result.exit_code == len(expected)
 
 
 def test_parts_cover_each_event_and_no_unchecked_block():

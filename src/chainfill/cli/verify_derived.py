@@ -4,7 +4,7 @@ import asyncio
 import csv
 import io
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 
 from chainfill.api_requests import ApiRequestError
+from chainfill.cli.verify_first_rows import FirstRows
 from chainfill.ingest.calls.endpoint_caller import CallOutput
 from chainfill.ingest.calls.executor import ExecutorPool
 from chainfill.ingest.calls.fetcher import build_rows, is_precompile_call
@@ -93,10 +94,12 @@ class DerivedVerifier:
         self._stored = stored
         self._sources = matcher.definition.sources
         self._tables = [item for item in list_call_tables(matcher.definition) if item.call.timing != "latest"]
+        self._first_rows: defaultdict[str, FirstRows] = defaultdict(FirstRows)
         self._downloader = TransactionDownloader(client)
         self._executors = ExecutorPool()
 
     async def compare_parts(self, parts: Iterable[BlockRange]) -> None:
+        """`parts` are ascending."""
         has_fields = any(source.transaction_fields for source in self._sources)
         for blocks in parts if has_fields or self._tables else ():
             batches = await asyncio.to_thread(self._stored.read_events, *blocks)
@@ -146,12 +149,18 @@ class DerivedVerifier:
                 description = f"different ({', '.join(wrong)}): {position} of transaction {transaction.hash}"
                 self.report.add_difference(TRANSACTION_LABEL, transaction.block_number, description)
 
+    async def _read_rows(self, table: CallTable, first_block: int, last_block: int) -> _CallRows:
+        content = await asyncio.to_thread(self._stored.read_call_rows, table.name, first_block, last_block)
+        return _parse_rows(table, content)
+
     async def _compare_calls(self, table: CallTable, logs: LogBatch, blocks: BlockRange) -> None:
         label, call = f"calls.{table.name}", table.call
         try:
-            stored = _parse_rows(
-                table, await asyncio.to_thread(self._stored.read_call_rows, table.name, *blocks)
-            )
+            stored = await self._read_rows(table, *blocks)
+            if call.timing == "first_event":
+                first_rows = self._first_rows[table.name]
+                for earlier_blocks in first_rows.list_unread_ranges(blocks[0]):
+                    first_rows.add_keys(await self._read_rows(table, *earlier_blocks), earlier_blocks[1])
         except ApiRequestError as error:
             if error.code != IncompleteRangeError.code:
                 raise
@@ -169,9 +178,11 @@ class DerivedVerifier:
         requests = dict(zip(_format_rows(table, sites, [b""] * len(sites)), sites, strict=True))
         for key in sorted(stored.keys() - requests.keys()):
             add_difference("unexpected", key)
-        if call.timing == "every_event":  # Otherwise an earlier block may have the row.
-            for key in sorted(requests.keys() - stored.keys()):
-                add_difference("missing", key)
+        missing_keys = sorted(requests.keys() - stored.keys())
+        if call.timing == "first_event":
+            missing_keys = self._first_rows[table.name].select_missing_keys(missing_keys, stored, blocks[1])
+        for key in missing_keys:
+            add_difference("missing", key)
         pending = [item for key, item in requests.items() if key in stored and not is_precompile_call(item)]
         outputs: list[CallOutput] = []
         try:
