@@ -12,11 +12,12 @@ An API process creates an empty file for each revoked key before it confirms the
 The same function works in the other direction: an active key with a file is revoked in the store, before the process accepts it. `restore` calls it too. A revocation is final, so the two sets are simply united.
 
 **Left.** If every data directory is lost, nothing knows of the revocation, and `restore` can only list the active keys. If the restoring node's is new, a node without the file accepts the key until one with it has started.
+A later review found no default left to try. Both histories, with and without the revocation, leave the same bytes, so any default either revives the key or locks out every client.
 
 **Tests.** `test_key_that_was_revoked_after_the_backup_stays_revoked` in `tests/cli/test_backup.py`.
 
 ## A restore whose segments were pruned
 
 Another tester saw reads refused after such a restore, and did not wait. Each segment is fetched again once a read or the scrubber has found it missing, and its range is refused until then.
-`restore` could request all of these repairs at once, but the leader lists the open requests every second, and a forgotten `--segments` would make that one for every segment.
+`restore` now requests the repair of the first 256 that a config needs, at the cost of one listing. Not of all: the leader lists the open requests every second, and a forgotten `--segments` would make that one for every segment.
 `test_segments_that_were_pruned_after_the_backup_are_fetched_again` now waits, and compares the result with the ground truth.

@@ -8,8 +8,10 @@ from http.client import IncompleteRead
 import pytest
 
 from chainfill.api.auth import keys
+from chainfill.cli import backup
 from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.cli.store_access import run_on_store
+from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory
 from chainfill.testbed.api_client import ApiClient
@@ -18,6 +20,7 @@ from chainfill.testbed.verification import digest_range
 from chainfill.testbed.waiting import wait_until
 from tests.harness.configs import disable_block_check, edit_config
 from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 
 @pytest.fixture(scope="module")
@@ -113,7 +116,15 @@ def test_key_that_was_revoked_after_the_backup_stays_revoked(testbed, simulator,
     assert [key.revoked for key in run_on_store(data_directory, keys.list_keys)] == [True, False]
 
 
-def test_segments_that_were_pruned_after_the_backup_are_fetched_again(testbed):
+@pytest.mark.parametrize(
+    "max_repair_count",
+    [
+        backup.MAX_RESTORE_REPAIR_COUNT,
+        pytest.param(0, marks=mark_known_issue("Only a read reports the rest")),
+    ],
+)
+def test_segments_that_were_pruned_after_the_backup_are_fetched_again(testbed, monkeypatch, max_repair_count):
+    monkeypatch.setattr(backup, "MAX_RESTORE_REPAIR_COUNT", max_repair_count)
     simulator = testbed.start_simulator("small", {"chain.block_count": 100_000, "chain.event_count": 20_000})
     indexer, path = testbed.start_indexer(simulator.config_path), testbed.directory / "metadata.backup"
     indexer.wait_for_head()
@@ -125,6 +136,7 @@ def test_segments_that_were_pruned_after_the_backup_are_fetched_again(testbed):
 
     restore_metadata(path, indexer.data_directory)
 
+    is_requested = any(item.object_key for item in run_on_store(indexer.data_directory, list_repair_requests))
     last_block = indexer.start().wait_for_head()["finalized_block"]
 
     def read_digest():
@@ -136,3 +148,4 @@ def test_segments_that_were_pruned_after_the_backup_are_fetched_again(testbed):
         wait_until(read_digest, "all events", 120)
         == simulator.chain.get("truth", to_block=last_block)["digest"]
     )
+    check_expected(is_requested, "a read had to be refused first")

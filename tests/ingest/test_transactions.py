@@ -1,6 +1,7 @@
 """The routes to transaction fields, against endpoints that are plain objects."""
 
 import asyncio
+import contextlib
 import hashlib
 from collections import Counter
 from dataclasses import replace
@@ -27,6 +28,7 @@ from chainfill.rpc.failures import Failure
 from chainfill.rpc.parser.responses import parse_response
 from chainfill.rpc.recent_receipts import RecentReceipts
 from chainfill.storage.derived_pages import DerivedReader, write_pages
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.model.logs.builders import Log, build_batch
 
 GAS_FIELDS = "from", "to", "gas_used", "effective_gas_price"
@@ -355,6 +357,15 @@ async def test_a_system_log_needs_no_second_endpoint_that_is_pruned_or_if_gas_pr
         other_node.calls.clear()
         assert await fetcher.fetch_values(logs) == [{"from": None}]
     assert outcome is not Outcome.TIMEOUT or not other_node.calls
+
+
+@mark_known_issue("journal/bug-silent-endpoint-makes-system-log.md")
+async def test_a_system_log_is_stored_beside_a_silent_endpoint_although_gas_proves_nothing():
+    fetcher = Fetcher(("from",), Node(), Node(refusals=dict.fromkeys(ALL_METHODS, Outcome.TIMEOUT)))
+    logs, values = build_batch([build_log(0, TRANSACTIONS_PER_BLOCK, 0, compute_hash("state sync"))]), None
+    with contextlib.suppress(RpcError):
+        values = await fetcher.fetch_values(logs)
+    check_expected(values is not None, "the fields wait for the silent endpoint")
 
 
 async def test_a_block_without_its_body_does_not_make_system_logs():

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from chainfill.storage.errors import ObjectStoreError
 
 MAX_SNAPSHOT_COUNT = 3
+MAX_RESTORE_REPAIR_COUNT = 256
+"""The leader lists all requests every second, and a forgotten --segments leaves every segment missing."""
 UNREPAIRABLE_SEGMENTS_EXIT_CODE = 3
 """The backup lacks only segments that no repair replaces."""
 
@@ -152,6 +154,25 @@ async def _restore_segments(
     return errors
 
 
+async def _request_missing_segments(
+    store: "MetadataStore", backup: "Backup", location: ObjectStoreLocation
+) -> None:
+    """Otherwise each is fetched again only after a read has been refused for it."""
+    from chainfill.metastore.repair_requests import report_corrupt_object
+    from chainfill.storage.errors import ObjectStoreError
+    from chainfill.storage.segment_backup import list_missing_objects
+
+    try:
+        missing_objects = await list_missing_objects(backup, location)
+    except ObjectStoreError as error:
+        print(f"Cannot list the segments: {error}")
+        return
+    for chain_key, key in missing_objects[:MAX_RESTORE_REPAIR_COUNT]:
+        await report_corrupt_object(store, chain_key, key)
+    if missing_objects:
+        print(f"{len(missing_objects):,} segments are missing. Their blocks will be fetched again.")
+
+
 def _report_damaged_segments(errors: "list[ObjectStoreError]") -> None:
     if errors:
         raise ChainfillError(
@@ -220,6 +241,7 @@ def restore_metadata(
             errors = await _restore_segments(backup, segment_directory, locations.objects)
             await finish_restore(store, restore, backup, namespaces)
             keys = await synchronize_revocations(store, data_directory)
+            await _request_missing_segments(store, backup, locations.objects)
             return errors, [key.name for key in keys if not key.revoked]
 
     errors, key_names = asyncio.run(write_store())

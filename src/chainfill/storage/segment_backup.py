@@ -3,6 +3,7 @@
 import contextlib
 import tempfile
 from collections.abc import Iterator
+from operator import attrgetter
 from pathlib import Path
 
 from chainfill.metastore.backends.sqlite import SqliteStore
@@ -98,6 +99,26 @@ async def pin_objects(backup: Backup, location: ObjectStoreLocation, deployment_
                 content = "\n".join(blob.key for blob in blobs).encode()
                 await objects.put(get_pin_prefix(chain_key) + namespaces[chain_key], content)
     return namespaces
+
+
+async def list_missing_objects(backup: Backup, location: ObjectStoreLocation) -> list[tuple[str, str]]:
+    """Return the chain key and the key of each object of a needed record that the store lacks, oldest first.
+
+    Storage nodes may yet start, and the replication reports their losses anyway.
+    """
+    async with contextlib.aclosing(open_object_store(location)) as objects:
+        if isinstance(objects, ReplicatedStore):
+            return []
+        missing_keys = {
+            blob.key for blob, is_listed in (await _find_blobs(backup, objects)).items() if not is_listed
+        }
+    return [
+        (chain_key, blob.key)
+        for chain_key, state in (await _load_states(backup) if missing_keys else {}).items()
+        for record in sorted(state.records.values(), key=attrgetter("first_block"))
+        for blob in record.object_blobs
+        if blob.key in missing_keys and find_last_needed_block(state, record) is not None
+    ]
 
 
 async def register_absent_nodes(backup: Backup, location: ObjectStoreLocation) -> list[str]:
