@@ -15,6 +15,7 @@ from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.runtime.shared_memory import SharedMemory
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
+from chainfill.storage.cache.writer import CacheWriter
 from chainfill.storage.damage_monitor import DamageMonitor
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.storage.format.segment_index import SegmentIndex
@@ -87,6 +88,7 @@ class BlobStore:
         self.shared_memory = SharedMemory(cache_directory / "memory")
         self.fills = CacheFills(objects, self.cache)
         self.damage = DamageMonitor(objects)
+        self._cache_writer = CacheWriter(self.cache)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._disk_queue = FairQueue(CONCURRENT_DISK_READS, MAX_DISK_DELAY_SECONDS)
         self._descriptors: dict[str, int] = {}
@@ -245,16 +247,6 @@ class BlobStore:
             index = await self.read_part(blob, footer.index, is_cached=False)
         return SegmentIndex(index, footer.row_group_count, footer.key_count)
 
-    async def _write_cache(
-        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], contents: Sequence[bytes]
-    ) -> None:
-        def write_parts() -> None:
-            for part, content in zip(parts, contents, strict=True):
-                self.cache.write(blob, part.offset, content)
-
-        if not self.objects.is_local:
-            await asyncio.to_thread(write_parts)
-
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
     ) -> list[bytes]:
@@ -276,6 +268,7 @@ class BlobStore:
 
             data = await self.objects.read_blob(blob, start, stop, is_intact)
             results = [data[item] for item in ranges]
-            if is_cached:
-                await self._write_cache(blob, parts, results)
+            if is_cached and not self.objects.is_local:
+                offsets = (part.offset for part in parts)
+                await self._cache_writer.write_ranges(blob, list(zip(offsets, results, strict=True)))
             return results
