@@ -14,7 +14,7 @@ With 48 and 0.3 cores it did not. The machine was shared, and each row is one ru
 | `--niceness 17 --entry-count 10`, a4eafeac, 70 s | None from the 25th second on | | 0% |
 | The same with the fix | 62 to 106 | 2.8 s | 40% |
 
-In both cases etcd has less CPU time than these followers need, so not all can be fresh. What has changed is that the writers and some followers go on. The real cluster was not tried again.
+In both cases etcd has less CPU time than these followers need, so not all can be fresh. What has changed is that the writers and some followers go on. On the real cluster, [etcd now holds](full-size-after-the-fixes.md#1-etcd-holds).
 
 ## Cause
 
