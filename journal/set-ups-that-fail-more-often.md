@@ -1,6 +1,6 @@
 # Two testers' scripts whose set-up began to fail
 
-Both had passed at 850cc974, so each looked like a regression. Neither trace shows one.
+Both had passed at 850cc974, so each looked like a regression. Neither trace showed one then, but [the second was](bug-old-fork-disputes-a-handover.md).
 
 ## No merge within 45 s of a backup
 

@@ -130,3 +130,32 @@ def test_syncing_endpoint_disputes_nothing_if_timestamps_have_decreased(poller):
         poller.poll(1, [*synced, *blocks[head_block + 1 :]])
         poller.poll(0, synced, seconds=1)
     assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+def hand_over_beside_fork(poller):
+    """Return both branches. From the handover on, each read of a header reaches the backend on the fork."""
+    poller.fail_over(endpoint_count=1)
+    shared = poller.world.chain.blocks
+    poller.poll(0, shared)
+    forked, blocks = poller.fork(shared, 3, 8), poller.fork(shared, 0, 900)
+    poller.unknown_hashes = poller.world.chain.by_hash
+    poller.route_read = lambda _: forked if poller.state.tip.number >= len(shared) else None
+    for _ in range(3):
+        poller.poll(0, blocks)
+    assert len(shared) + 100 < poller.state.finalized_block <= poller.state.tip.number < len(blocks) - 1
+    return blocks, forked
+
+
+def test_old_fork_of_a_backend_disputes_nothing_while_the_head_of_a_handover_is_not_linked(poller):
+    blocks, forked = hand_over_beside_fork(poller)
+    add_backends(poller, forked, blocks)
+    for served in (forked, blocks) * 10:
+        poller.poll(0, served, seconds=1)
+        assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+def test_reorg_to_an_older_head_right_after_a_handover_disputes_blocks_within_4_seconds(poller):
+    _, forked = hand_over_beside_fork(poller)
+    for _ in range(8):
+        poller.poll(0, forked, seconds=0.5)
+    assert poller.state.first_disputed_block <= len(forked) - 8

@@ -174,6 +174,8 @@ class HeadFollower:
         for item, branch in self.choice.line:
             if not branch.is_stored and item.header.hash != head.hash:
                 item.source.heads.pop(item.header.hash, None)
+            elif item.header.hash == head.hash:
+                item.confirmed_base = state.tip
         if head.number > state.blocks[-1].number and not self.is_following:
             self.tree.add_shortcut(BlockId(head.number - 1, head.parent_hash), state.blocks[-1])
         self.tree.discard_blocks(state.header_chain, state.blocks[-1].number)

@@ -466,10 +466,10 @@ class _Chooser:
         ):
             return True
         # A URL that also shows the stored branch may have a backend that has stopped on a fork long ago.
-        stored = (item for side in sides for item in side.heads if item.source is source)
-        return not any(map(self._is_live, stored)) or is_newer_than_higher_block(
-            state, self._heads, head.header
-        )
+        stored = [item for side in sides for item in side.heads]
+        stored += [item for item in self._unlinked if item.confirmed_base == state.tip]
+        has_stored_branch = any(item.source is source and self._is_live(item) for item in stored)
+        return not has_stored_branch or is_newer_than_higher_block(state, self._heads, head.header)
 
     def _has_slow_source(self) -> bool:
         """Tell whether a first poll is due. Its endpoint may be the only one that shows a reorg."""

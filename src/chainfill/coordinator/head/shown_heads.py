@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from chainfill.metastore.manifest import BlockId
 from chainfill.rpc.headers import BlockHeader
 
 MAX_HEAD_COUNT = 128
@@ -55,6 +56,8 @@ class ShownHead:
     """When it was shown although it was gone."""
     finalized_block: int = -1
     """That of `source` when it last showed this head. A later tag may be of a branch that has replaced it."""
+    confirmed_base: BlockId | None = None
+    """The base of a handover that a read beside this head has confirmed."""
 
     def record_poll(self, poll: Poll) -> None:
         self.last_poll = max(self.last_poll or poll, poll)
