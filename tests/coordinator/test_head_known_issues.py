@@ -1,11 +1,14 @@
 """Expected failures of docs/known-issues.md at the head, in virtual time."""
 
+import copy
+
 import pytest
 
 from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.head_harness import has_block
 from tests.coordinator.poller import Poller
-from tests.coordinator.test_head_simulation import SCENARIOS, Scenario, Simulation
+from tests.coordinator.test_head_simulation import SCENARIOS, TICK_SECONDS, Scenario, Simulation
+from tests.coordinator.test_subscription_faults import SubscribedSimulation
 from tests.harness.known_issues import check_expected, mark_known_issue
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
@@ -102,3 +105,75 @@ def test_follower_keeps_up_with_a_reorg_in_nearly_every_block_at_2_calls_a_secon
         lags.append(len(simulation.history[-1]) - 1 - simulation.world.state.tip.number)
 
     check_expected(max(lags) < 10, f"the tip trails the head by {lags} blocks")
+
+
+@mark_known_issue("Each reorg needs samples and links, and the next one begins before those have ended")
+def test_latest_is_refused_for_under_5_seconds_by_three_quick_reorgs_at_a_latency_of_1_second():
+    simulation = Simulation(Scenario([[0]], 1, block_seconds=2, options={"latency": 1}), seed=1)
+    simulation.run(30, has_faults=False)
+    assert simulation.readable_ticks[-1]
+    simulation.readable_ticks.clear()
+
+    for _ in range(3):
+        simulation.change_chain(12, 11)
+        simulation.run(1, has_faults=False)
+    simulation.run(40, has_faults=False)
+
+    assert simulation.readable_ticks[-1]
+    seconds = simulation.readable_ticks.count(False) * TICK_SECONDS
+    check_expected(seconds < 5, f"latest was refused for {seconds} s")
+
+
+@mark_known_issue("It looks like a polled node that has stopped on an abandoned branch")
+def test_latest_is_readable_beside_an_announced_block_that_the_endpoint_never_serves():
+    simulation = SubscribedSimulation()
+    assert simulation.readable_ticks[-1]
+    fork = copy.copy(simulation.world.chain)
+    fork.blocks = simulation.history[-1][:-1]
+    fork.mine(1)
+
+    simulation.announce_head(fork.blocks)
+    simulation.run_idle(20)
+
+    check_expected(simulation.readable_ticks[-1], "latest is refused 20 s after the announcement")
+
+
+@mark_known_issue("Two returns within a minute look like a load balancer")
+def test_second_return_to_an_abandoned_branch_is_followed_within_2_seconds():
+    poller, results = Poller(), []
+    blocks = poller.world.chain.blocks
+    for _ in range(2):
+        blocks = poller.fork(blocks, 0, 1)
+        assert poller.poll(0, blocks)
+        assert poller.poll(0, poller.fork(blocks, 1, 1))
+        poller.poll(0, blocks)
+        results.append(poller.poll(0, blocks, seconds=1.6))
+    assert results[0] and poller.poll(0, blocks, seconds=10)
+
+    check_expected(results[1], "the second return is not confirmed after 2 s")
+
+
+@mark_known_issue("Neither height nor growth shows which of two branches is the abandoned one")
+def test_latest_is_readable_beside_a_node_that_grows_on_another_branch():
+    poller = Poller()
+    poller.set_finality_depth(1_000)
+    canonical = forked = poller.world.chain.blocks
+    for _ in range(12):
+        poller.poll(1, forked := poller.fork(forked, 0, 1))
+        is_confirmed = poller.poll(0, canonical := poller.fork(canonical, 0, 3), seconds=5)
+
+    check_expected(is_confirmed, "the faster branch is not confirmed after 60 s")
+
+
+@mark_known_issue("The new leader takes the fork for a reorg that only its endpoint has shown so far")
+def test_new_leader_disputes_no_finalized_block_beside_an_endpoint_that_has_stopped_on_a_fork():
+    poller = Poller()
+    blocks = poller.world.chain.blocks
+    forked = poller.fork(blocks, 30, 5)
+    poller.fail_over()
+    for _ in range(10):
+        poller.poll(0, forked)
+        poller.poll(1, blocks := poller.fork(blocks, 0, 1), seconds=1)
+
+    first_block = poller.state.first_disputed_block
+    check_expected(first_block == MAX_BLOCK, f"the blocks from {first_block} on are refused")

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from chainfill.rpc.endpoints.rate_limiter import RateLimiter
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.rpc.rate_model import FixedWindow, TokenBucket, run_clients
 
 SECONDS = 120
@@ -95,6 +96,18 @@ def test_leaves_a_lifted_limit_within_12_seconds_while_the_period_is_shortened(r
     run_clients(limiter, provider, 12, start=200)
 
     assert limiter.rate > 4 * rate
+
+
+@mark_known_issue("Each test of the limit may cost a pause of a second, so the period is ten seconds")
+def test_leaves_a_lifted_limit_within_20_seconds_after_refusals_with_a_retry_after():
+    limiter, provider = RateLimiter(), TokenBucket(3)
+    run_clients(limiter, provider, 200, retry_after=1)
+    provider.rate = provider.capacity = 300
+    limiter.shorten_period(math.inf)
+
+    run_clients(limiter, provider, 20, start=200)
+
+    check_expected(limiter.rate > 12, f"the rate is {limiter.rate:.1f} calls a second under a limit of 300")
 
 
 @pytest.mark.parametrize("retry_after", [0, 1, 5])
