@@ -207,7 +207,7 @@ In virtual time, on 3 cores of a loaded machine.
 |---|---|
 | 7200078 | Half of the calls reach a pruned backend with partial answers. It advances too slowly, with 429,000 calls, has a `stall_reason`, and is exact once that ends |
 | 7200156 | The only endpoint begins to prune every call's old blocks. The stall has a reason, and ends with the fault |
-| 7300006 | The chain is live, but the block check stays at block 0 after a workaround of single blocks, also without the faults. a4eafeac does the same. Not traced |
+| 7300006 | The chain is live, but the block check stays at block 0 after a workaround of single blocks, also without the faults. a4eafeac does the same. [Fixed](bug-last-resort-never-checked.md) |
 | 7200178 | It took 3,000 calls in one run of each version, and 296,000 or over 70 s in the others. Not traced |
 | 647224607 | At a4eafeac it made 550,000 calls for single receipts in 30 s. Not run again |
 

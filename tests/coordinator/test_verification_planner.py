@@ -38,6 +38,7 @@ from chainfill.metastore.operations import Append, Assure, FetchContext
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
 from chainfill.protocol import VerificationMethod, VerificationReport, WrongBlock
+from chainfill.rpc.endpoints.findings import Admission, Finding, Workaround
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.reference_logs import ReferenceLog
@@ -67,7 +68,7 @@ class World:
         self.worker_count, self.limits = 1, [EndpointLimits()] * len(speeds)
         self.tasks, self.compared_counts = [], [0] * len(speeds)
         self.edit_report, self.unhealthy_indexes = lambda report: None, set()
-        self.get_response_age = lambda node: 0.0
+        self.get_response_age, self.lags = lambda node: 0.0, {}
         self.fail_over()
 
     def fail_over(self):
@@ -94,7 +95,7 @@ class World:
                     limits=replace(limits, history_start=start),
                     requests_per_second=1_000,
                     refused_count=0,
-                    head_block=LAST_BLOCK,
+                    head_block=LAST_BLOCK - self.lags.get(index, 0),
                     is_healthy=index not in self.unhealthy_indexes,
                 )
                 for index, (start, limits) in enumerate(
@@ -483,3 +484,17 @@ def test_block_whose_receipts_contradict_the_root_is_not_rechecked_until_it_is_p
     proof = SetAssurance(fingerprints, 500, 500, AssuranceLevel.PROVEN)
     assert commit(world.state, Assure(proof, world.state.sequence)) is None
     assert world.rechecked_block == LAST_BLOCK
+
+
+@pytest.mark.parametrize(("lag", "is_checked"), [(0, True), (1_000, False)])
+def test_endpoint_that_is_read_by_blocks_gets_its_block_check_unless_it_trails(lag, is_checked):
+    world, workaround = World([FAST, FAST], check_rate=100_000), Workaround(reads_blocks=True)
+    finding = Finding(5, "its range queries omit a log", workaround=workaround, is_last_resort=True)
+    world.limits[0] = EndpointLimits(admission=Admission(findings=(finding,), workaround=workaround))
+    world.lags, world.list_endpoints = {0: lag}, lambda *_: [1]
+    world.fail_over()
+
+    world.run_for(60)
+
+    checked_blocks = list(map(world.planner.get_compared_block, world.planner.block_checks))
+    assert checked_blocks == [LAST_BLOCK if is_checked else None, LAST_BLOCK]

@@ -67,6 +67,7 @@ from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Endpoint
 from chainfill.protocol import VerificationMethod, VerificationReport, VerificationTask
 from chainfill.rpc.endpoints.permits import EndpointLimits, EndpointStatus
+from chainfill.rpc.endpoints.pool import STALE_HEAD_BLOCKS
 
 START_DELAY_SECONDS = 45.0
 """Without other work, before the first second read of a source. See journal/verification-tasks.md."""
@@ -482,6 +483,17 @@ class VerificationPlanner:
             and self._load.endpoints[own_pass.endpoint_index].limits.history_start == MAX_BLOCK
         )
 
+    def _can_check_blocks(self, own_pass: Pass, is_urgent: bool) -> bool:
+        """Tell whether a last resort gets a block check. One that trails the others may be on a fork."""
+        status = self._load.endpoints[own_pass.endpoint_index]
+        best_head = max(item.head_block or 0 for item in self._load.endpoints)
+        return (
+            not is_urgent
+            and status.is_healthy
+            and status.limits.admission.workaround.reads_blocks
+            and (status.head_block or 0) >= best_head - STALE_HEAD_BLOCKS
+        )
+
     def _find_served_block(self, own_pass: Pass, last_block: int) -> int:
         """Return the highest block through `last_block` that the endpoint does not trail."""
 
@@ -692,7 +704,7 @@ class VerificationPlanner:
         # The pool leaves out a last resort beside any other endpoint. `get_history_start` decides for those.
         limits = self._load.endpoints[own_pass.endpoint_index].limits
         while not (
-            (is_recheck and limits.admission.is_last_resort)
+            (limits.admission.is_last_resort and (is_recheck or self._can_check_blocks(own_pass, is_urgent)))
             or own_pass.endpoint_index in self._list_endpoints(*gap[:2], includes_unhealthy=is_recheck)
         ):
             if gap.last_block <= gap.first_block:
