@@ -4,6 +4,12 @@
 No variant avoids that loss: only a second read of the same endpoint shows what its fetch has dropped, and nothing tells which endpoint is the faulty one.
 After the removal the bad row ended exact on seven of seven seeds. Two of them had a wrong read first. A trace of one showed that the faulty endpoint had made the fetch,
 so that the single omission hit the other one's recheck, and all three reads lacked the log. The marks `fetch LABEL` in a stored log count as an unknown pass.
+
+**That loss has no fix without a fourth read.** The faulty endpoint has made the fetch, so the other one reads the range once, and nothing in the three responses differs from a chain without the log.
+Giving the fetch to the honest one needs the knowledge that is missing. The row was wrong on 3 of 8 further seeds, depending on who fetched, and passed CI by its seed.
+It is now two rows, in each of which one endpoint is down for the first 12 s. On eight seeds `fetch_omits_a_log_that_the_other_endpoint_never_has` was always exact,
+and `recheck_omits_a_log_that_the_other_endpoint_never_has`, the expected failure, always wrong. Delaying one endpoint's queries by 1 s did not decide who fetched.
+
 The rest of this file describes the design as it was built.
 
 **Problem.** With two endpoints, each read every range again after the fetch: three reads, and 3.94 times the floor on `provider_floor.py --floor-seconds 60 --rows two-endpoints`.

@@ -8,6 +8,7 @@ from tests.scenarios.faults import (
     After,
     Backend,
     During,
+    HttpStatus,
     Lag,
     Reply,
     Route,
@@ -86,24 +87,32 @@ def omit_block_once(number):
     return Times(1, is_fetch, omit_blocks([number], Route.RANGE))
 
 
-def build_single_omission_row(name, revealing_blocks=()):
+def build_single_omission_row(name, late_index, revealing_blocks=()):
+    """The endpoint `late_index` starts late, so the other one makes the fetch."""
     (chain, cap), numbers = CHAINS["dense"], range(2_450, 5_900, 340)
-    return Scenario(
-        f"fetch_omits_a_log_that_{name}_never_has",
-        EXACT,
+    faults = [
         [*map(omit_block_once, numbers), cap],
+        [omit_blocks({*numbers, *revealing_blocks}, Route.DATA), cap],
+    ]
+    if late_index is not None:
+        faults[late_index].append(
+            During(Stage.BACKFILL, Reply(HttpStatus(503), Route.BLOCKS | Route.OTHER), seconds=12)
+        )
+    return Scenario(
+        f"{'recheck' if late_index == 0 else 'fetch'}_omits_a_log_that_{name}_never_has",
+        EXACT,
+        faults[0],
         chain,
         variants=WITHOUT_ROOT,
         endpoint_options=NO_BLOCK_CHECK,
-        other_endpoints=[
-            Endpoint(omit_blocks({*numbers, *revealing_blocks}, Route.DATA), cap, **NO_BLOCK_CHECK)
-        ],
+        other_endpoints=[Endpoint(*faults[1], **NO_BLOCK_CHECK)],
         chain_options={"required_assurance": "rechecked"},
         timeout_seconds=120,
     )
 
 
 ROWS += [
-    build_single_omission_row("the_other_endpoint"),
-    build_single_omission_row("an_endpoint_with_known_omissions", range(10, 2_000, 50)),
+    build_single_omission_row("the_other_endpoint", 1),
+    build_single_omission_row("the_other_endpoint", 0),
+    build_single_omission_row("an_endpoint_with_known_omissions", None, range(10, 2_000, 50)),
 ]
