@@ -52,7 +52,7 @@ A generator of random faults (log, routes, the calls that have it, one or two en
 | A false log stays until `repair` if it could be a system log, or if no root is usable and the bloom has its bits | An endpoint that has lost a true log answers alike |
 | It also stays if the only endpoint has served it to the recheck and the block check, unless the root refutes it in a transaction with a receipt | Nothing reads the block a third time |
 | Without receipts, `repair` may exit with 1 until `history_start_block` is set | Nothing else tells a false log from a pruned one |
-| An automatic refetch of an unfinalized block stalls on a false log, and names the `repair` command | It may not remove rows. Seen on a chain that had stopped growing, without a root |
+| An automatic refetch of an unfinalized block stalls on a false log, and names the `repair` command | It may not remove rows: without a root, the only endpoint may as well have lost a true log. The row `refetch_removes_a_false_log_of_an_unfinalized_block` is the expected failure |
 
 **Tests.** `tests/scenarios/table/false_logs.py`, `tests/end_to_end/test_false_creation_log.py`, `tests/verification/test_settlement.py`, `tests/coordinator/test_wrong_blocks.py`
 and `test_disputed_block_gets_its_level_from_the_block_check_after_its_repair`. `one_endpoint_removes_no_unlisted_log` demanded that a refuted log stays, and now has a possible system log instead.

@@ -35,5 +35,23 @@ A refused block is settled again at least every 20 s, instead of 60.
 The settlement took the header of the last endpoint. It now takes the shortest list that is not empty, and the rule for unlisted logs leaves out proven ones.
 Two honest endpoints still stall if only one serves a log of a block's second system transaction, and cannot show the first: it has no log, or the provider refuses queries without an address.
 
-**What remains.** A false log of an unlisted transaction that directly follows the header's is served. So is, without a root, any false log beside an honest endpoint without receipts.
-The rows `false_logs/*_is_served_beside_an_honest_endpoint` are their expected failures.
+## The two guesses that were left
+
+A false log of an unlisted transaction that directly follows the header's was still served. So was, without a root, any false log beside an honest endpoint without receipts.
+
+| Case | Now | Still kept, since that is evidence |
+|---|---|---|
+| An unlisted log that another endpoint lacks | Refused | The chain id is one of those with system logs. The hash is that of a state sync. The other endpoint is pruned there, or lacks ordinary logs of the block too |
+| The endpoint that lacks a log has no receipts | It is asked for all logs of the block, which take the role of its receipts | They skip the log's index, miss the bloom or may be capped. It serves some of the receipts, which shows its own fault |
+| A log with an unlisted hash at a listed `transactionIndex`, which fell under neither rule | Refused like an unlisted one with a root, and like a listed one without | |
+
+The chain id replaces the option "if the chain's profile has system logs" above, since no endpoint can teach it. A count of the blocks with such logs was not built: it is a threshold, and the first of them would stall the chain all the same.
+
+**Cost.** On an unknown chain with true system logs, a pair of which one omits them now stalls at the first matching one, also in a store that was served before. `stall_reason` says to remove that endpoint, which ends the stall.
+So `added_endpoint_lacks_a_system_log_after_20_others` now has Polygon's chain id, and a twin on an unknown chain allows the stall.
+Without a root, an endpoint without receipts that omits a block's last log, whose bloom bits other logs set too, stalls the chain as one with receipts does. A settlement takes one more call to such an endpoint.
+
+**New blocks** with a root needed [a fix of their own](bug-proof-hides-system-logs.md).
+
+**What remains.** A false system log is served on the three known chains, where a refusal would stall every pair of providers that differ in system logs. So is a false log beside an endpoint with neither receipts nor unfiltered queries:
+nothing of that endpoint shows its own omissions, so each of them would stall the chain. The rows `false_logs/system_event_of_polygon_*` and `event_without_unfiltered_queries_*` are their expected failures.

@@ -11,6 +11,8 @@ from eth_hash.auto import keccak
 
 from tests.scenarios.commitments import compute_bloom, compute_receipts_root, format_bloom
 
+POLYGON_CHAIN_ID = 137
+"""The indexer knows that this chain has system logs."""
 ZERO_HASH = "0x" + "00" * 32
 TRANSACTION_GAS = 50_000
 EVENT, CREATION_EVENT = "Ping(uint256 id)", "Created(address child)"

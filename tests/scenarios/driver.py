@@ -192,7 +192,11 @@ class ScenarioRun:
     async def _run_indexer(self, restart_delays=()):
         is_restarted = self._timeline.stage >= Stage.RESTART
         entries = zip(self._urls, self._endpoints, strict=True)
-        entries = [(url, endpoint) for url, endpoint in entries if is_restarted or not endpoint.is_added]
+        entries = [
+            (url, endpoint)
+            for url, endpoint in entries
+            if not (endpoint.is_removed if is_restarted else endpoint.is_added)
+        ]
         path = self._directory / "chainfill.toml"
         scenario = self._scenario
         if not is_restarted and scenario.first_chain_options is not None:

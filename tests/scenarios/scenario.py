@@ -50,10 +50,10 @@ BOTH_VARIANTS, WITH_ROOT, WITHOUT_ROOT = ("root", "no_root"), ("root",), ("no_ro
 
 
 class Endpoint:
-    """`options` are keys of its entry in `rpc_urls`. With `is_added`, the config has it after the restart."""
+    """`options` are keys of its entry in `rpc_urls`. `is_added` and `is_removed` apply at the restart."""
 
-    def __init__(self, *faults, is_added=False, **options):
-        self.faults, self.is_added, self.options = faults, is_added, options
+    def __init__(self, *faults, is_added=False, is_removed=False, **options):
+        self.faults, self.is_added, self.is_removed, self.options = faults, is_added, is_removed, options
 
 
 @dataclass(frozen=True)

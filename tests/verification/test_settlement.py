@@ -5,6 +5,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
+from eth_hash.auto import keccak
 
 from chainfill.ingest.blocks.block_readings import BlockRoutes, list_readings
 from chainfill.model.chain_profile import ChainProfile
@@ -137,6 +138,43 @@ def test_system_log_that_an_endpoint_lacks_needs_the_transactions_before_it(tran
     ]
     result = settle_block(shown, readings, HEADER, True)
     assert result.logs == shown if is_kept else isinstance(result, Undecided)
+
+
+STATE_SYNC_HASH = keccak(b"matic-bor-receipt-" + HEADER.number.to_bytes(8) + HEADER.hash)
+
+
+@pytest.mark.parametrize(
+    ("log", "other_logs", "is_kept"),
+    [
+        (SYSTEM, [A], False),
+        (NEGATIVE_INDEX, [A], False),
+        (replace(SYSTEM, transaction_hash=STATE_SYNC_HASH), [A], True),
+        (SYSTEM, [], True),
+        (SYSTEM, [A, SYSTEM], True),
+    ],
+    ids=["next_index", "negative_index", "state_sync", "other_omissions", "shown_by_both"],
+)
+@pytest.mark.parametrize("verdict", [PROVEN, CONSISTENT])
+def test_system_log_of_an_unknown_chain_needs_both_endpoints(log, other_logs, is_kept, verdict):
+    shown = build_batch([A, log])
+    readings = [
+        Reading(0, shown, disputes_system_logs=True),
+        Reading(0, build_batch([A]), verdict),
+        Reading(1, build_batch(other_logs), disputes_system_logs=True),
+    ]
+    result = settle_block(shown, readings, HEADER, True)
+    assert result.logs == shown if is_kept else isinstance(result, Undecided)
+
+
+@pytest.mark.parametrize(
+    ("unfiltered_logs", "is_added"), [([A], False), ([A, SYSTEM], True), ([A, B], True), (None, True)]
+)
+def test_unfiltered_query_disputes_a_log_unless_it_has_the_log_or_skips_its_index(unfiltered_logs, is_added):
+    served, shown = build_batch([A]), build_batch([A, B])
+    other = Reading(1, served, unfiltered_logs=unfiltered_logs and build_batch(unfiltered_logs))
+    result = settle_block(served, [Reading(0, shown), other], HEADER, False)
+    assert result.logs == shown if is_added else isinstance(result, Undecided)
+    assert settle_block(shown, [other], HEADER, False).logs == shown
 
 
 @pytest.mark.parametrize(("log_indexes", "is_added"), [([0, 2], True), ([0], False), ([0, 1, 2], False)])

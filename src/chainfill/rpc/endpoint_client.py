@@ -81,6 +81,7 @@ class EndpointClient:
         priority: int = HEAD_PRIORITY,
     ) -> None:
         self.endpoint = chain.endpoints[endpoint_index]
+        self.has_peers = len(chain.endpoints) > 1
         self.limits = EndpointLimits()
         """As of the last permit."""
         self.call_count = 0

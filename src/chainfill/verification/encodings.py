@@ -47,11 +47,13 @@ def list_types(receipts: Receipts) -> set[int]:
 
 
 def find_state_sync(header: BlockHeader, receipts: Receipts) -> NDArray[np.bool_]:
+    return find_state_sync_hashes(header, receipts.transaction_hashes)
+
+
+def find_state_sync_hashes(header: BlockHeader, hashes: NDArray[np.int64]) -> NDArray[np.bool_]:
     """Polygon's nodes add a receipt for the logs of a state sync, with a hash derived from the block."""
     derived_hash = keccak(b"matic-bor-receipt-" + header.number.to_bytes(8) + header.hash)
-    is_state_sync: NDArray[np.bool_] = (
-        receipts.transaction_hashes == np.frombuffer(derived_hash, np.int64)
-    ).all(axis=1)
+    is_state_sync: NDArray[np.bool_] = (hashes == np.frombuffer(derived_hash, np.int64)).all(axis=1)
     return is_state_sync
 
 

@@ -10,8 +10,11 @@
    receipt of its transaction.
 5. Without a root, a log of a listed transaction leaves the block undecided if every route of an endpoint with
    complete receipts lacks it, unless these skip its `logIndex`. A false log and an omission look alike.
+   For an endpoint without receipts, a query without a filter takes their role.
 6. So does a log of an unlisted transaction that another endpoint lacks, unless the endpoint that shows it
    also shows the transactions before it. No header commits to a system transaction, so nothing refutes one.
+7. Even then it is kept only on a chain that is known to have system logs, as a state sync, or if the other
+   endpoint lacks further logs of the block.
 """
 
 import math
@@ -29,15 +32,17 @@ from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_comparison import match_any_hash, merge_responses
 from chainfill.rpc.validation import sort_logs
 from chainfill.verification.comparison import have_same_logs
+from chainfill.verification.encodings import find_state_sync_hashes
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
 
 DISPUTED_LOG_REASON = (
-    "an endpoint's receipts lack a log that another read has, and no receiptsRoot decides. If that log is "
-    "false, `chainfill repair` removes it once no endpoint serves it"
+    "an endpoint's receipts or queries lack a log that another read has, and no receiptsRoot decides. If "
+    "that log is false, `chainfill repair` removes it once no endpoint serves it"
 )
 UNLISTED_LOG_REASON = (
-    "only some endpoints serve a log of a transaction that its header does not list. If that log is false, "
-    "`chainfill repair` removes it once no endpoint serves it"
+    "only some endpoints serve a log of a transaction that its header does not list. If that is a true "
+    "system log, remove the endpoint that lacks it. Otherwise `chainfill repair` removes it once no endpoint "
+    "serves it"
 )
 
 
@@ -54,6 +59,10 @@ class Reading(NamedTuple):
     """The endpoint shows this many consecutive transactions, system transactions included. 0 if not read."""
     log_indexes: NDArray[np.uint32] = np.empty(0, np.uint32)
     """Of all logs of those receipts, whatever their source."""
+    unfiltered_logs: LogBatch | None = None
+    """All logs of the block, if the endpoint serves no receipts and they fit the header's bloom."""
+    disputes_system_logs: bool = False
+    """The chain is not known to have any, and the endpoint is not known to lack the block."""
 
 
 class Settled(NamedTuple):
@@ -101,7 +110,14 @@ def settle_block(
     if proven is None and header and not has_logs_outside_root and _has_disputed_log(logs, readings, header):
         return Undecided(DISPUTED_LOG_REASON, endpoint_count)
     unproven = logs if proven is None else subtract_shown_logs(logs, proven)
-    if header and readings and _has_unexplained_log(unproven, readings, header):
+    if (
+        header
+        and readings
+        and (
+            _has_unexplained_log(unproven, readings, header)
+            or _has_disputed_system_log(logs, proven, readings, header)
+        )
+    ):
         return Undecided(UNLISTED_LOG_REASON, endpoint_count)
     if proven is None and have_same_logs(logs, stored) and _is_refuted(stored, readings):
         return Undecided("no endpoint serves receipts that reproduce its receiptsRoot")
@@ -150,23 +166,29 @@ def _has_disputed_log(logs: LogBatch, readings: Sequence[Reading], header: Block
     Receipts that do not reproduce the bloom may be pruned. They dispute only a log that is still shown, and
     only if no receipts do reproduce it.
     """
-    listed = logs.take(_find_listed_transactions(logs, header))
+    listed = logs.take(_find_listed_positions(logs, header))
+    endpoints = _list_queried_endpoints(readings)
+    for item in readings if len(endpoints) > 1 else ():
+        if (unfiltered := item.unfiltered_logs) is not None:
+            lacked = subtract_shown_logs(
+                _subtract_readings(listed, readings, item.endpoint_index), unfiltered
+            )
+            if not _skips_indexes(unfiltered.log_index, lacked):
+                return True
     receipts = [item for item in readings if isinstance(item.verdict, Consistent)]
     if exact_receipts := list(filter(has_exact_receipts, receipts)):
         receipts = exact_receipts
     else:
         listed = subtract_shown_logs(listed, _subtract_readings(listed, readings))
-    endpoints = _list_queried_endpoints(readings)
     return any(
-        not _skips_indexes(item, _subtract_readings(listed, readings, item.endpoint_index))
+        not _skips_indexes(item.log_indexes, _subtract_readings(listed, readings, item.endpoint_index))
         for item in receipts
         if item.endpoint_index in endpoints
     )
 
 
-def _skips_indexes(receipts: Reading, lacked: LogBatch) -> bool:
-    """Tell whether the numbering of `receipts` has a gap for each `lacked` log, which shows an omission."""
-    indexes = receipts.log_indexes
+def _skips_indexes(indexes: NDArray[np.uint32], lacked: LogBatch) -> bool:
+    """Tell whether a block's log `indexes` have a gap for each `lacked` log, which shows an omission."""
     return bool(((lacked.log_index < indexes.max(initial=0)) & ~np.isin(lacked.log_index, indexes)).all())
 
 
@@ -182,6 +204,25 @@ def _has_unexplained_log(logs: LogBatch, readings: Sequence[Reading], header: Bl
         return False
     shown = subtract_shown_logs(unexplained, _subtract_readings(unexplained, readings))
     return any(_subtract_readings(shown, readings, index) for index in endpoints)
+
+
+def _has_disputed_system_log(
+    logs: LogBatch, proven: LogBatch | None, readings: Sequence[Reading], header: BlockHeader
+) -> bool:
+    """Tell whether rule 7 applies to one of `logs`. Those among `proven` are of ordinary transactions."""
+    if header.transaction_count is None:
+        return False
+    if proven is None:
+        is_system = ~_find_listed_positions(logs, header)
+    else:
+        is_system = (match_any_hash(logs, proven) < 0) & ~_find_listed_transactions(logs, header)
+    is_system &= ~find_state_sync_hashes(header, logs.transaction_hash.view(np.int64))
+    system, ordinary = logs.take(is_system), logs.take(~is_system)
+    shown = subtract_shown_logs(system, _subtract_readings(system, readings))
+    return any(
+        _subtract_readings(shown, readings, index) and not _subtract_readings(ordinary, readings, index)
+        for index in {item.endpoint_index for item in readings if item.disputes_system_logs}
+    )
 
 
 def find_later_transactions(logs: LogBatch, transaction_index: int) -> NDArray[np.bool_]:
@@ -204,6 +245,13 @@ def _subtract_readings(
 def _find_listed_transactions(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
     listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
     return np.isin(compute_checksums(logs.transaction_hash.view(np.int64)), listed)
+
+
+def _find_listed_positions(logs: LogBatch, header: BlockHeader) -> NDArray[np.bool_]:
+    """The logs of some chains have other transaction hashes than their header lists."""
+    return _find_listed_transactions(logs, header) | (
+        logs.transaction_index < (header.transaction_count or 0)
+    )
 
 
 def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:

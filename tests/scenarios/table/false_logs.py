@@ -3,8 +3,9 @@
 import itertools
 from dataclasses import replace
 
-from tests.scenarios.chain import CREATION_TOPIC, FACTORY, OWN, TOPIC, Chain, Log
+from tests.scenarios.chain import CREATION_TOPIC, FACTORY, OWN, POLYGON_CHAIN_ID, TOPIC, Chain, Log
 from tests.scenarios.faults import (
+    ADDRESS_REQUIRED,
     NO_RECEIPTS,
     After,
     Alter,
@@ -114,7 +115,36 @@ def build_row(name, faults, expected=RECHECKED, **options):
 
 WITHHELD_RECEIPTS = When(lambda call: call.block == FALSE_BLOCK, Reply(None, Route.RECEIPTS))
 REPAIR = {"repair_delay": FAULT_SECONDS + 5}
+RECHECK_REQUIRED = {"required_assurance": "rechecked"}
 RESTART = {"restart_block": 390}
+POLYGON_CHAIN = replace(CHAIN, chain_id=POLYGON_CHAIN_ID)
+NO_SYSTEM_LOGS = Omit(lambda log, _: log.is_system)
+CONTRADICTIONS = (
+    ("system_event", CHAIN, BOTH_VARIANTS, add_log(SYSTEM_LOGS["system_event"]), []),
+    ("system_event_of_polygon", POLYGON_CHAIN, WITH_ROOT, add_log(SYSTEM_LOGS["system_event"]), []),
+    ("event_without_receipts", CHAIN, WITHOUT_ROOT, add_log(ADMITTED_EVENT, Route.DATA), [NO_RECEIPTS]),
+    (
+        "only_log_without_receipts",
+        replace(CHAIN, other=(), logless=[FALSE_BLOCK]),
+        WITHOUT_ROOT,
+        add_log(replace(LISTED_EVENT, index=0), Route.DATA),
+        [NO_RECEIPTS],
+    ),
+    (
+        "event_without_unfiltered_queries",
+        CHAIN,
+        WITHOUT_ROOT,
+        add_log(ADMITTED_EVENT, Route.DATA),
+        [NO_RECEIPTS, ADDRESS_REQUIRED],
+    ),
+    (
+        "event_with_another_transaction_hash",
+        CHAIN,
+        BOTH_VARIANTS,
+        add_log(LISTED_EVENT.change(transactionHash="0x" + "ab" * 32)),
+        [],
+    ),
+)
 
 ROWS = [
     *(
@@ -151,7 +181,7 @@ ROWS = [
             build_row(
                 f"{name}_is_repaired_beside_an_honest_endpoint",
                 [start_at_block_check(add_log(log))],
-                RECHECKED if name.startswith("system") else EXACT,
+                EXACT,
                 other_endpoints=[Endpoint()],
                 **REPAIR,
             ),
@@ -255,18 +285,73 @@ ROWS = [
     ),
     *(
         Scenario(
-            f"{name}_is_served_beside_an_honest_endpoint",
+            f"{name}_{'of_a_new_block_' * is_new}is_served_beside_an_honest_endpoint",
             STALLED,
             [fault],
-            CHAIN,
+            replace(chain, last_block=215) if is_new else chain,
             variants=variants,
             other_endpoints=[Endpoint(*other_faults)],
-            timeout_seconds=30,
+            chain_options=RECHECK_REQUIRED,
+            new_block_count=15 * is_new,
+            timeout_seconds=90 if is_new else 30,
         )
-        for name, variants, fault, other_faults in (
-            ("system_event", WITH_ROOT, add_log(SYSTEM_LOGS["system_event"]), []),
-            ("event_without_receipts", WITHOUT_ROOT, add_log(ADMITTED_EVENT, Route.DATA), [NO_RECEIPTS]),
+        for name, chain, variants, fault, other_faults in CONTRADICTIONS
+        for is_new in (False, True)
+    ),
+    *(
+        Scenario(
+            f"endpoint_without_receipts_omits_{name}",
+            expected,
+            [],
+            replace(CHAIN, own=[*CHAIN.own, 207]),
+            variants=WITHOUT_ROOT,
+            other_endpoints=[Endpoint(NO_RECEIPTS, Omit(predicate))],
+            timeout_seconds=60,
         )
+        # Only a gap in `logIndex` or the bloom tells an omission from the other endpoint's false log.
+        for name, expected, predicate in (
+            ("a_first_log", EXACT, lambda log, _: (log.block, log.index) == (207, 0)),
+            ("a_block", EXACT, lambda log, _: log.block == 207),
+            (
+                "a_log_from_filtered_queries",
+                EXACT,
+                lambda log, call: (log.block, log.index) == (207, 1) and call.topics,
+            ),
+            ("a_last_log", STALLED, lambda log, _: (log.block, log.index) == (207, 1)),
+        )
+    ),
+    Scenario(
+        "removal_of_the_endpoint_that_lacks_a_system_log_ends_the_refusal",
+        EXACT,
+        [],
+        replace(CHAIN, system=[FALSE_BLOCK]),
+        other_endpoints=[Endpoint(NO_SYSTEM_LOGS, is_removed=True)],
+        **RESTART,
+    ),
+    *(
+        Scenario(
+            f"{'first' if is_first else 'second'}_endpoint_lacks_{name}",
+            expected,
+            [NO_SYSTEM_LOGS] * is_first,
+            replace(chain, last_block=230, system=range(first_block, 230, 10)),
+            variants=WITH_ROOT,
+            other_endpoints=[Endpoint(*[NO_SYSTEM_LOGS] * (not is_first))],
+            chain_options=RECHECK_REQUIRED,
+            new_block_count=30,
+            timeout_seconds=90,
+        )
+        for name, chain, first_block, expected in (
+            ("all_system_logs_of_polygon", POLYGON_CHAIN, 5, EXACT),
+            ("the_first_system_log_in_a_new_block", CHAIN, FALSE_BLOCK, STALLED),
+        )
+        for is_first in (True, False)
+    ),
+    Scenario(
+        "pruned_endpoint_disputes_no_system_log",
+        EXACT,
+        [Omit(lambda log, _: log.is_system, Route.RANGE)],
+        replace(CHAIN, system=range(2, 400, 20)),
+        other_endpoints=[Endpoint(prune_silently(300))],
     ),
     Scenario(
         "disputed_event_that_the_bloom_admits_is_repaired",
@@ -282,15 +367,37 @@ ROWS = [
             f"added_endpoint_lacks_a_system_log_{name}",
             expected,
             [*faults],
-            replace(CHAIN, system=[FALSE_BLOCK] * count),
-            other_endpoints=[Endpoint(Omit(lambda log, _: log.is_system), is_added=True)],
+            replace(chain, system=[FALSE_BLOCK] * count),
+            other_endpoints=[Endpoint(NO_SYSTEM_LOGS, is_added=True)],
             min_hold_seconds=60,
             **RESTART,
         )
-        for name, expected, count, faults in (
-            ("far_beyond_the_block", STALLED, 1, [Alter(lambda log, _: log.is_system, FAR_INDEX)]),
-            ("after_20_others", EXACT, 21, []),
+        for name, expected, chain, count, faults in (
+            (
+                "far_beyond_the_block",
+                STALLED,
+                POLYGON_CHAIN,
+                1,
+                [Alter(lambda log, _: log.is_system, FAR_INDEX)],
+            ),
+            ("after_20_others", EXACT, POLYGON_CHAIN, 21, []),
+            ("on_an_unknown_chain", STALLED, CHAIN, 1, []),
         )
+    ),
+    Scenario(
+        "refetch_removes_a_false_log_of_an_unfinalized_block",
+        RECHECKED,
+        # The block check finds the omission, so all blocks are fetched again. The chain has stopped.
+        [
+            During(Stage.BACKFILL, add_log(replace(ADMITTED_EVENT, block=2_997)), seconds=3),
+            Omit(lambda log, _: log.block == 207, Route.RANGE),
+        ],
+        Chain(3_000, own=range(7, 3_000, 10), other=range(5, 3_000, 10)),
+        variants=WITHOUT_ROOT,
+        chain_options=RECHECK_REQUIRED,
+        is_every_query_wrong=True,
+        min_hold_seconds=10,
+        timeout_seconds=20,
     ),
     build_row(
         "repair_keeps_the_events_of_pruned_blocks",

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tests.scenarios.chain import CHILD, FACTORY, SECOND, Chain, Scattered, format_hash
+from tests.scenarios.chain import CHILD, FACTORY, POLYGON_CHAIN_ID, SECOND, Chain, Scattered, format_hash
 from tests.scenarios.faults import (
     NO_RECEIPTS,
     Alter,
@@ -29,7 +29,6 @@ CHAIN = Chain(4_000, own=Scattered(10), other=Scattered(10), child=[1_200, *rang
 RANGE_CAP = cap_range(200)
 NO_RECHECK = {"chain_options": {"recheck": False}, "is_recheck_possible": False}
 ANY_ROUTE = Route.RANGE | Route.OTHER
-POLYGON_CHAIN_ID = 137
 NO_BLOCK_CHECK = {"block_check_calls_per_second": 0}
 NO_TIMESTAMPS = Alter(match_all, {"blockTimestamp": None})
 RARE_WRONG_TIMESTAMP = EditHeaders(

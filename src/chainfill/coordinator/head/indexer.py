@@ -140,7 +140,7 @@ class BlockIndexer:
         )
         self.rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, get_running_time())
         self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
-        level = min(read.level for read in logs.reads)
+        level = min(AssuranceLevel.FETCHED if read.needs_peer_read else read.level for read in logs.reads)
         operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]
         if level > AssuranceLevel.FETCHED and any(read.needs_recheck for read in logs.reads):
             for record in records:

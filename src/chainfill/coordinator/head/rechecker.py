@@ -289,7 +289,8 @@ class HeadRechecker:
         recheck.has_defect |= bool(fetched.defective_blocks)
         lacking, extra, _ = await self._compare_rows(recheck.definition, run, fetched.logs)
         # Without a proof, the read may have left out the endpoint that has shown the difference.
-        is_decided = fetched.level is AssuranceLevel.PROVEN or len(self._client.chain.endpoints) == 1
+        has_proof = fetched.level is AssuranceLevel.PROVEN and not fetched.needs_peer_read
+        is_decided = has_proof or len(self._client.chain.endpoints) == 1
         if is_decided:
             recheck.wrong_blocks -= set(run)
         # Without a proof, a shown log beats an omission.

@@ -12,13 +12,15 @@ from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, compute_logs_bloom
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
+from chainfill.verification.profiles import get_known_profile
 from chainfill.verification.settlement import Reading, find_later_transactions
 from chainfill.verification.verdicts import Mismatch, Unavailable
 
 RECEIPT_ATTEMPTS = 4
 """Only some of the backends behind a URL may damage them."""
+UNFILTERED_ATTEMPTS = 3
 
 
 class QueriedLogs(NamedTuple):
@@ -34,7 +36,9 @@ class BlockRoutes(NamedTuple):
     by_hash: QueriedLogs | None = None
     receipts: VerifiedBlock | None = None
     transaction_count: int = 0
-    """See `Reading`."""
+    unfiltered_logs: LogBatch | None = None
+    disputes_system_logs: bool = False
+    """See `Reading` for these three."""
 
 
 async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], number: int) -> BlockRoutes:
@@ -47,7 +51,21 @@ async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], numb
         _read_receipts(client, header),
     )
     shown = [item.logs for item in (by_range, by_hash) if item is not None]
-    return BlockRoutes(header, by_range, by_hash, receipts, await _count_transactions(client, header, shown))
+    is_system_chain = get_known_profile(client.definition.chain_id).has_logs_outside_root
+    has_history = client.has_peers and client.limits.history_start <= number
+    # Partial or wrong receipts show that the endpoint itself is faulty.
+    verdict = receipts.verdict
+    lacks_receipts = isinstance(verdict, Unavailable) and not (verdict.is_partial or verdict.has_receipts)
+    needs_all_logs = has_history and shown and lacks_receipts
+    return BlockRoutes(
+        header,
+        by_range,
+        by_hash,
+        receipts,
+        await _count_transactions(client, header, shown),
+        await _query_all_logs(client, header) if needs_all_logs else None,
+        has_history and not is_system_chain,
+    )
 
 
 async def _read_receipts(client: EndpointClient, header: BlockHeader) -> VerifiedBlock:
@@ -58,12 +76,26 @@ async def _read_receipts(client: EndpointClient, header: BlockHeader) -> Verifie
     return receipts
 
 
+async def _query_all_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
+    """Return None if the endpoint refuses the query, or if its response may lack a log."""
+    queried = None
+    for _ in range(0 if client.limits.requires_address else UNFILTERED_ATTEMPTS):
+        queried = queried or await query_by_range(client, [UNFILTERED], header.number)
+    if queried is None or queried.may_be_truncated:
+        return None
+    if header.logs_bloom is not None:
+        is_complete = compute_logs_bloom(queried.logs) == int.from_bytes(header.logs_bloom)
+    else:  # Without blooms, `[]` is also the response of a pruned node.
+        is_complete = bool(queried.logs) or client.limits.admission.has_exact_blooms
+    return queried.logs if is_complete else None
+
+
 async def _count_transactions(client: EndpointClient, header: BlockHeader, shown: Sequence[LogBatch]) -> int:
     """The system transactions between the listed ones and a `shown` log may match none of the filters."""
     count = header.transaction_count
     if count is None or not any(find_later_transactions(logs, count).any() for logs in shown):
         return 0
-    [unfiltered] = await query_by_hash(client, [LogFilter(None, None)], [header])
+    [unfiltered] = await query_by_hash(client, [UNFILTERED], [header])
     batches = [*shown, unfiltered.logs] if unfiltered else shown
     indexes = {index for logs in batches for index in logs.transaction_index.tolist()}
     while count in indexes:
@@ -74,7 +106,14 @@ async def _count_transactions(client: EndpointClient, header: BlockHeader, shown
 def list_readings(endpoint_index: int, routes: BlockRoutes) -> list[Reading]:
     queries = (item for item in (routes.by_range, routes.by_hash) if item is not None)
     readings = [
-        Reading(endpoint_index, item.logs, transaction_count=routes.transaction_count) for item in queries
+        Reading(
+            endpoint_index,
+            item.logs,
+            transaction_count=routes.transaction_count,
+            unfiltered_logs=routes.unfiltered_logs,
+            disputes_system_logs=routes.disputes_system_logs,
+        )
+        for item in queries
     ]
     if (receipts := routes.receipts) and (receipts.logs or not isinstance(receipts.verdict, Unavailable)):
         hashes = b"" if receipts.may_have_system_receipts else receipts.transaction_hashes

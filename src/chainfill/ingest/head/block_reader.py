@@ -43,6 +43,7 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.tasks import discard_task
 from chainfill.verification.blocks import can_exclude
+from chainfill.verification.profiles import get_known_profile
 from chainfill.verification.verdicts import Consistent, Mismatch
 
 ROOT_ADVICE = ". If the chain itself has changed its roots, set receipts_root = false"
@@ -277,6 +278,17 @@ class BlockReader:
         block.verdict = other.verdict
         return other.verdict is not UNREAD
 
+    def _needs_peer_read(self, read: BlockRead) -> bool:
+        """On a chain that is known to have system logs, an endpoint is believed until it omits a log."""
+        client = self._client
+        is_known = get_known_profile(client.definition.chain_id).has_logs_outside_root
+        return (
+            client.has_peers
+            and read.profile.has_logs_outside_root
+            and read.request.required_level is AssuranceLevel.RECHECKED
+            and (not is_known or client.limits.has_omitted_logs)
+        )
+
     async def _build_result(self, read: BlockRead) -> HeadLogs:
         blocks, reason = read.blocks.values(), read.explain_unproven()
         logs, may_gain_logs = await self._queries.merge_logs(read)
@@ -286,7 +298,7 @@ class BlockReader:
         needs_sample = _ends_without_log(read)
         needs_recheck = may_gain_logs or reason is not None
         flags = needed_receipts, lacks_receipts, needs_sample, read.is_slow, read.has_failed_query
-        return HeadLogs(logs, reason, needs_recheck, defective, *flags)
+        return HeadLogs(logs, reason, needs_recheck, defective, *flags, self._needs_peer_read(read))
 
 
 def _check_log_count(request: HeadRequest, log_count: int) -> None:

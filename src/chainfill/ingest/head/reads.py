@@ -48,6 +48,8 @@ class HeadLogs:
     """The endpoint supplies them more slowly than the chain grows."""
     lacks_query: bool = False
     """`eth_getLogs` has failed, so the result has no log that lies outside the receipts."""
+    needs_peer_read: bool = False
+    """No root covers the chain's system logs, so even proven blocks wait for the other endpoints' queries."""
     endpoint_indexes: Sequence[int] = ()
     """Of the endpoints that have served stored blocks again, unless a proof has ended that read."""
 
@@ -67,6 +69,7 @@ class HeadLogs:
             any(part.needs_sample for part in parts),
             any(part.has_skipped_receipts for part in parts),
             any(part.lacks_query for part in parts),
+            any(part.needs_peer_read for part in parts),
         )
 
 
