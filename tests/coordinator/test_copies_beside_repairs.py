@@ -1,15 +1,19 @@
-"""A repair keeps only its suspect blocks from being copied, and only while it lasts."""
+"""A repair keeps only its suspect blocks from being copied, and only while it lasts. A prune waits."""
 
 from itertools import count
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
-from chainfill.metastore.manifest import ProposeDefinition
+from chainfill.metastore.manifest import AddRecord, ProposeDefinition
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources
+from chainfill.metastore.prune_requests import PruneRequest
 from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.source_dependencies import find_awaited_origins, find_unused_fingerprints
 from tests.coordinator.test_repair_tracker import activate_definition, build_definition
-from tests.coordinator.test_unneeded_blocks import EVENTS, build_record, create_state
+from tests.coordinator.test_unneeded_blocks import EVENTS, build_record, commit_prunes, create_state
 from tests.query.stored_chain import parse_definition
 
 SOURCE = '[sources.Token]\nevents = {}\nchains.test.addresses = "*"\n'
@@ -77,3 +81,27 @@ def test_fetch_that_has_not_begun_gives_way_to_a_copy_when_the_object_returns():
         scheduler.release_task(task_id)
 
     assert lease_tasks(scheduler) == ([(0, 19)], None)
+
+
+async def test_prune_keeps_a_removed_source_until_the_pending_config_has_copied_it():
+    state = create_scheduler(is_origin_removed=True)._state
+    request = PruneRequest("test", "command", frozenset(find_unused_fingerprints(state)))
+    committer = Mock(commit=AsyncMock(side_effect=lambda decide: commit_prunes(state, decide())))
+    pruner = Pruner("test", state, committer, Mock(), AsyncMock(), 0)
+
+    for first_block in 0, 10:
+        await pruner._drop_sources(request)
+        assert {"0", "10"} <= state.records.keys()
+        copy = build_record(f"copy {first_block}", EVENTS, first_block, first_block + 9, 0b1, NARROW)
+        state.apply(state.sequence + 1, [AddRecord(copy)])
+    await pruner._drop_sources(request)
+
+    assert state.records.keys() == {"copy 0", "copy 10"}
+
+
+def test_source_that_no_config_can_copy_is_pruned_beside_a_backfill():
+    state = create_state(NARROW, [build_record("narrow", EVENTS, 0, 19, 0b1, NARROW)])
+    activate_definition(state, build_definition("Other"))
+    state.apply(state.sequence + 1, [ProposeDefinition(build_definition("Other", "Added"))])
+
+    assert find_unused_fingerprints(state) and not find_awaited_origins(state)

@@ -47,7 +47,11 @@ async def _prune_events(
         submit_prune_request,
     )
     from chainfill.metastore.replica import ChainReplica
-    from chainfill.metastore.source_dependencies import find_stored_fingerprints, find_unused_fingerprints
+    from chainfill.metastore.source_dependencies import (
+        find_awaited_origins,
+        find_stored_fingerprints,
+        find_unused_fingerprints,
+    )
     from chainfill.metastore.stored_config import read_definitions
 
     await check_current_format(store)
@@ -59,7 +63,11 @@ async def _prune_events(
         state = replica.state
         if key in names and state.pending_definition is not None:
             print(f"{names[key]}: the active config keeps its events until the applied one has caught up.")
-        if unused := (find_unused_fingerprints if key in names else find_stored_fingerprints)(state):
+        unused = (find_unused_fingerprints if key in names else find_stored_fingerprints)(state)
+        if key in names and (origins := find_awaited_origins(state)):
+            unused -= origins
+            print(f"{names[key]}: the applied config has yet to copy earlier events. Prune again afterwards.")
+        if unused:
             print(f"{names.get(key, f'{key} (removed chain)')}: {_describe_rows(state, unused)}")
             if not deletes_inherited and not all(map(state.objects.is_owned, state.objects.blobs)):
                 print(

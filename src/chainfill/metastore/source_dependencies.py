@@ -4,7 +4,8 @@ from collections.abc import Iterable
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import RecordKind, SetUncheckedBlocks
-from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.config.model import MAX_BLOCK, Source
+from chainfill.model.config.parts import find_copy_origins
 
 
 def find_used_fingerprints(state: ChainState) -> set[str]:
@@ -18,6 +19,25 @@ def find_stored_fingerprints(state: ChainState) -> set[str]:
 def find_unused_fingerprints(state: ChainState) -> set[str]:
     """Return the fingerprints that have records, but are in neither the active nor the pending definition."""
     return find_stored_fingerprints(state) - find_used_fingerprints(state)
+
+
+def find_awaited_origins(state: ChainState) -> set[str]:
+    """Return the unused fingerprints from whose records a source in use can copy blocks that it lacks."""
+    rules, coverage = state.match_rules, state.coverage
+    stored_rules = [rules[key] for key in sorted(find_stored_fingerprints(state) & rules.keys())]
+
+    def is_origin(key: str, source: Source) -> bool:
+        """The leader prefers the origins that had most blocks when it chose them, so any may come first."""
+        ranges = ((kind, blocks) for kind in RecordKind for blocks in coverage.get_blocks(kind, key))
+        if not any(coverage.list_missing_blocks(kind, source, *blocks) for kind, blocks in ranges):
+            return False
+        rule = rules[source.fingerprint]
+        candidates = [rules[key], *(item for item in stored_rules if item not in (rule, rules[key]))]
+        return rules[key] in find_copy_origins(rule, candidates, rules.values())
+
+    sources = [source for item in state.definitions for source in item.sources if source.fingerprint in rules]
+    keys = find_unused_fingerprints(state) & rules.keys()
+    return {key for key in keys if any(is_origin(key, source) for source in sources)}
 
 
 def find_dependent_fingerprints(state: ChainState, fingerprints: Iterable[str]) -> set[str]:

@@ -23,7 +23,7 @@ from chainfill.metastore.prune_requests import (
     update_prune_request,
 )
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, get_tick_delay
-from chainfill.metastore.source_dependencies import find_used_fingerprints
+from chainfill.metastore.source_dependencies import find_awaited_origins, find_used_fingerprints
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.storage import ObjectStoreError
 
@@ -89,8 +89,11 @@ class Pruner:
         if self._is_chain_removed:
             await self._committer.commit(lambda: [DeactivateDefinitions()])
         prune = partial(Prune, derived_ranges=request.derived_ranges)
+        state = self._state
         await self._committer.commit(
-            lambda: [prune(request.fingerprints - find_used_fingerprints(self._state))]
+            lambda: [
+                prune(request.fingerprints - find_used_fingerprints(state) - find_awaited_origins(state))
+            ]
         )
         self._started_ids.add(request.command_id)
         self._rewrite_time, self._has_collected = time.monotonic(), False
