@@ -27,12 +27,15 @@ the source returns. The descendants of a marked source with children are marked 
 A segment that is really lost counts as missing until `prune`, and if its source returns, reads get 503 until it is repaired. The returning source fetches only the marked blocks
 again, and no longer all later ones. No new format.
 
+**A regression that I found by reading.** The fetch of a timestamp reads a stored log of its block from every record, so a lost record that now stays would have refused the timestamps of all sources there.
+It skips such a record. The background completion of that page still waits for it, while queries fetch what they need.
+
 ## The audit
 
 | What else acts on a loss | Finding |
 |---|---|
 | A page of transaction fields or calls | It is retired, and copied back if it returns |
-| A page of timestamps | It is dropped, and fetched from headers, which pruned nodes keep |
+| A page of timestamps | I let it be dropped, since pruned nodes keep headers. [Not all do](bug-absent-volume-drops-timestamps.md) |
 | Children that cannot be compared | Their digests decide. Only without those are the dependent sources in use fetched again, from a provider that has just served the first block |
 | A record that a deep reorg or a corrected child cuts | **Open.** After 90 s it is dropped whole, since only its rows tell the count below the cut. [Waiting for good deadlocks](bug-one-failed-read-drops-saved-rows.md) |
 | A record of the head across a lowered `end_block`, whose parent changed | It loses its blocks above `end_block`, which were saved unfinalized |

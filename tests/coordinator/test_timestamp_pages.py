@@ -6,12 +6,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from chainfill.coordinator.timestamps import fetcher, page_ranges
+from chainfill.coordinator.timestamps import driver, fetcher, page_ranges
 from chainfill.coordinator.timestamps.driver import TimestampDriver
-from chainfill.metastore.manifest import ReportHead, RequireTimestamps
+from chainfill.metastore.manifest import ReportHead, RequireTimestamps, SetObjectNamespace
 from chainfill.metastore.operations import InvalidateTimestamps
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
+from chainfill.storage import BlobStore, MissingObjectError
 from chainfill.storage.timestamp_reader import TimestampReader
+from tests.coordinator.test_repair_tracker import activate_definition
 from tests.harness.waiting import wait_until_async
 from tests.metastore.test_timestamps import try_operation
 from tests.model.logs.builders import Log
@@ -36,7 +38,7 @@ class Leader:
         self.stored = StoredChain(directory, parse_definition(SOURCES), LAST_BLOCK)
         self.stored.commit(ReportHead(0, None, 0))
         self.chain = SimpleNamespace(definition=self.stored.definition)
-        self.fetched_blocks = []
+        self.directory, self.fetched_blocks = directory, []
         replica = SimpleNamespace(state=self.stored.state, chain_key="test")
         self.driver = TimestampDriver(
             replica, self, self, self.stored.blobs, lambda callback, _: callback(), lambda: False
@@ -44,6 +46,10 @@ class Leader:
 
     async def commit_operation(self, operation):
         assert try_operation(self.stored, operation)
+
+    async def commit(self, decide):
+        for operation in decide():
+            await self.commit_operation(operation)
 
     async def get_finalized_headers(self, numbers, _priority, headers):
         self.fetched_blocks += numbers
@@ -115,3 +121,49 @@ async def test_invalidation_of_one_block_makes_its_whole_page_pending(leader):
     assert leader.stored.state.timestamps.pending_ranges == (pages[1],)
     assert await leader.complete_pages() == pages
     await leader.assert_timestamps(RARE_BLOCKS)
+
+
+async def test_lost_page_is_discarded_only_once_an_endpoint_has_served_its_first_header(leader, monkeypatch):
+    monkeypatch.setattr(driver, "MAX_INLINE_PAGE_BYTES", 0)
+    leader.stored.commit(SetObjectNamespace("test-1.0123456789ab", 0.0))
+    await leader.complete_pages()
+    key, is_archive_added = leader.stored.state.timestamps.pages[0].blob.key, asyncio.Event()
+    get_headers, requested_blocks = leader.get_finalized_headers, []
+
+    async def get_first_header(numbers, *arguments):
+        requested_blocks.extend(numbers)
+        await (is_archive_added if numbers == RARE_BLOCKS[:1] else asyncio.Event()).wait()
+        return await get_headers(numbers, *arguments)
+
+    async def has_requested_header():
+        return bool(requested_blocks)
+
+    async def is_discarded():
+        await leader.driver.discard_lost_page(key)
+        return not leader.driver._find_pages(key)
+
+    leader.get_finalized_headers = get_first_header
+    replacement = asyncio.create_task(leader.driver._replace_page(key))
+    await wait_until_async(has_requested_header, "the request for a header")
+    assert not await is_discarded()
+    is_archive_added.set()
+    await wait_until_async(is_discarded, "the removal of the page")
+    replacement.cancel()
+
+
+async def test_lost_segment_of_a_removed_source_holds_up_no_timestamp_of_another(leader):
+    logs = [Log(RARE_BLOCKS[0], block_timestamp=0, source_mask=0b10)]
+    await leader.stored.add_record(logs, 0, 99, [1])
+    state = leader.stored.state
+    [record] = (item for item in state.records.values() if item.object_blobs)
+    await leader.stored.blobs.objects.delete([record.logs.key])
+    leader.driver._fetcher._blobs = BlobStore(
+        leader.stored.blobs.objects, leader.directory / "empty", 1 << 20
+    )
+    with pytest.raises(MissingObjectError):
+        await leader.driver._fetcher.fetch_headers(RARE_BLOCKS[:1], is_urgent=True)
+
+    activate_definition(state, parse_definition(SOURCES.partition("[sources.Busy]")[0]))
+
+    fetched = await leader.driver._fetcher.fetch_headers(RARE_BLOCKS[:1], is_urgent=True)
+    assert fetched.timestamps.tolist() == [RARE_BLOCKS[0] + 1]

@@ -5,6 +5,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
 from itertools import count
+from operator import attrgetter
 
 import numpy as np
 
@@ -21,6 +22,7 @@ from chainfill.coordinator.timestamps.page_ranges import (
 )
 from chainfill.coordinator.timestamps.rules import choose_search_headers, get_slot_ms
 from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, ObjectBlob, TimestampPage
+from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.operations import CompactTimestamps, InvalidateTimestamps, list_untimed_records
 from chainfill.metastore.repair_requests import RepairRequest
@@ -86,6 +88,8 @@ class TimestampDriver:
         self._requested_blocks: set[int] = set()
         self._requests: set[TimestampRequest] = set()
         self._repairs: dict[RepairRequest, asyncio.Task[None]] = {}
+        self._replaceable_keys: set[str | None] = set()
+        """Of the damaged pages in `_repairs` whose first header an endpoint has served."""
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
 
@@ -121,11 +125,17 @@ class TimestampDriver:
 
     def finish_repair(self, request: RepairRequest) -> None:
         """The repair of an object may be incomplete."""
+        self._replaceable_keys.discard(request.object_key)
         if (task := self._repairs.pop(request, None)) is not None:
             task.cancel()
 
     async def discard_lost_page(self, object_key: str) -> None:
-        """Queries then request the timestamps that they need first."""
+        """Queries then request the timestamps that they need first.
+
+        Has no effect until an endpoint has served the page's first header, since the object may return.
+        """
+        if object_key not in self._replaceable_keys:
+            return
         await self._committer.commit(
             lambda: [
                 InvalidateTimestamps(page.first_block, page.last_block)
@@ -345,6 +355,11 @@ class TimestampDriver:
     async def _replace_page(self, object_key: str) -> None:
         """Fetch the timestamps of a damaged page again. It stays in the timeline until all have arrived."""
         while pages := self._find_pages(object_key):
+            if object_key not in self._replaceable_keys:
+                async with self._guard_reads():
+                    await self._fetch_first_header(pages[0])
+                    self._replaceable_keys.add(object_key)
+                continue
             async with self._replacement_lock, self._guard_reads():
                 page_range = align_to_cells(pages[0].first_block, pages[0].last_block)
                 records = list_untimed_records(self._state, *page_range)
@@ -358,6 +373,18 @@ class TimestampDriver:
                 await self._fetcher.wait_for_commit()
                 await self._save_page(page_range, records, blocks, is_replacement=True)
             await asyncio.sleep(RETRY_SECONDS)
+
+    async def _fetch_first_header(self, page: TimestampPage) -> None:
+        """Return once an endpoint has served the lowest header of `page` that a config needs."""
+        page_range = align_to_cells(page.first_block, page.last_block)
+        records = sorted(list_untimed_records(self._state, *page_range), key=attrgetter("first_block"))
+        first_block = MAX_BLOCK
+        for record in records:
+            if record.first_block < first_block and find_last_needed_block(self._state, record) is not None:
+                blocks = await self._list_needed_blocks([record], page_range)
+                first_block = int(blocks[blocks > 0].min(initial=first_block))  # Pruning spares block 0.
+        if first_block < MAX_BLOCK:
+            await self._fetcher.fetch_headers([first_block], is_urgent=False)
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
         """For an operator's repair, compare the stored timestamps of the range with their headers."""

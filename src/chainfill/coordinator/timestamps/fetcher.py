@@ -19,14 +19,18 @@ from chainfill.coordinator.timestamps.rules import (
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS
+from chainfill.metastore.manifest import ManifestEntry
+from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamps, list_untimed_records
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import wait_before_retry
+from chainfill.storage import CorruptObjectError, MissingObjectError
 from chainfill.storage.blob_store import BlobStore, gather_or_cancel
 from chainfill.storage.record_content import read_first_rows
 from chainfill.storage.timestamp_reader import TimestampReader
@@ -187,8 +191,17 @@ class TimestampFetcher:
 
     async def _read_block_logs(self, numbers: list[int]) -> dict[int, ReferenceLog]:
         """Return by block number one stored log, for those of the ascending `numbers` that have any."""
+
+        async def read_rows(record: ManifestEntry) -> Sequence[LogBatch]:
+            try:
+                return await read_first_rows(self._blobs, record, numbers)
+            except (MissingObjectError, CorruptObjectError):
+                if find_last_needed_block(self._state, record) is None:
+                    return []  # No repair replaces it, and the sources in use must not wait for it.
+                raise
+
         records = list_untimed_records(self._state, numbers[0], numbers[-1])
-        results = await gather_or_cancel(read_first_rows(self._blobs, record, numbers) for record in records)
+        results = await gather_or_cancel(map(read_rows, records))
         logs = (build_reference_log(rows, 0) for batches in results for rows in batches)
         return {log.block_number: log for log in logs}
 

@@ -86,6 +86,9 @@ class RepairDriver:
             # Checked again, since a config that was committed meanwhile may need more records.
             return [*self._tracker.finish_request(request)] if self._tracker.is_complete(request) else []
 
+        page_blobs = (page.blob for page in self._state.timestamps.pages if request.object_key)
+        if any(isinstance(blob, ObjectBlob) and blob.key == request.object_key for blob in page_blobs):
+            return False  # The end of the request would cancel the replacement of that page.
         if self._tracker.is_complete(request):
             await self._committer.commit(decide_marks)
         return not self._tracker.has_request(request)

@@ -1,0 +1,16 @@
+# An absent volume cost the saved timestamps
+
+**Found by** an independent tester (a model). The volume was absent for 105 s, and the provider had pruned old headers. All files returned, but `/events` got 503 for good.
+
+**Cause.** A page that counted as lost was discarded before any replacement, so that queries could fetch the timestamps that they need first. A wide page with many rows was discarded even sooner.
+
+**Fix.** A page is discarded only after an endpoint has served its lowest header that a config needs. Until then its request stays open, and ends if the file returns.
+
+| Option | Outcome |
+|---|---|
+| Never discard a page | Rejected. Under a rate limit, its whole range would be refused until the last of its headers has arrived |
+| Probe the page's first block | Rejected. That may be block 0, which pruning spares, or a block that no row has |
+
+**Cost.** If the page is really lost and the provider has only its later headers, its whole range is refused, and no longer only the pruned part.
+
+**Test.** `test_lost_page_is_discarded_only_once_an_endpoint_has_served_its_first_header` in `tests/coordinator/test_timestamp_pages.py`.
