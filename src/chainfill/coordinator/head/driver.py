@@ -51,6 +51,8 @@ logger = logging.getLogger(__name__)
 IDLE_POLL_SECONDS = 2.0
 BACKLOG_CHECK_SECONDS = 0.1
 RATE_CHECK_SECONDS = 2.0
+RATE_TEST_SECONDS = 20.0
+"""After a lasting refusal of `latest`. A rate that is still too low makes it readable now and then."""
 NEAR_HEAD_BLOCKS = 1_024
 MIN_LOOKAHEAD_BLOCKS = 1_024
 """The headers of a catch-up run this far ahead of its logs, since only links to the head confirm blocks."""
@@ -279,7 +281,7 @@ class HeadDriver:
                 poller.set_rate(status.requests_per_second)
             if self._stalls.has_lasting_refusal(now):
                 for limiter in self._permits.list_limiters(self._name):
-                    limiter.shorten_period(asyncio.get_running_loop().time() + 2 * RATE_CHECK_SECONDS)
+                    limiter.shorten_period(asyncio.get_running_loop().time() + RATE_TEST_SECONDS)
         follower.is_base_disputed = self.network_guard.is_base_disputed()
         is_following = definition is not None and follower.can_index(definition)
         is_following = is_following and (follower.is_base_disputed or not self._has_backlog())
