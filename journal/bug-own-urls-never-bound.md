@@ -15,3 +15,11 @@
 A node to which an earlier release has given such ids keeps them until its list is edited.
 
 **Tests.** Four sequences in `test_config_starts.py`, from `start y: y1; start: x1 x2` on.
+
+## A rollback in the reverse order
+
+The same tester changed each node's URL and rolled that back, last node first. The first node's old URL stayed among the removed ones, since only a fast-forward took one out, and another node had made it. So that node used the other's URL for good.
+
+A start now takes its file's URLs out of the removed ones if the file has the stored definition, and the node's previous file had no removed URL. Without the second condition, a node that had missed a rotation could return to a revoked key.
+
+**Left open:** an own `websocket_url` beside a shared `url` is ignored. If it counted, the other nodes would keep a shared one that an edit has replaced, because removed URLs are recorded by `url` and headers only.

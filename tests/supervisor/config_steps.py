@@ -4,6 +4,7 @@ A config is a list of words:
 
     A                  a source of the chain `main`; `A:Pong` gives it another event
     a/1#key@5^100      an endpoint: host, path, header, rate limit and `history_start_block`; by default `a`
+    a~b                an endpoint with the host of its `websocket_url`
     recheck=false      an option of `main`
     +other             a second chain
 
@@ -41,11 +42,13 @@ OTHER_CHAIN = '[chains.other]\nchain_id = 9\nrpc_urls = "https://other.invalid"\
 
 
 def format_endpoint(word):
-    host, path, header, rate, block = re.fullmatch(r"(\w+)(/[\w-]+)?(#\w+)?(@\d+)?(\^\d+)?", word).groups("")
+    pattern = r"(\w+)(/[\w-]+)?(#\w+)?(@\d+)?(\^\d+)?(~\w+)?"
+    host, path, header, rate, block, socket_host = re.fullmatch(pattern, word).groups("")
     fields = [f'url = "https://{host}.invalid{path}"']
     fields += [f'headers = {{ x-key = "{header[1:]}" }}'] * bool(header)
     fields += [f"max_requests_per_second = {rate[1:]}"] * bool(rate)
     fields += [f"history_start_block = {block[1:]}"] * bool(block)
+    fields += [f'websocket_url = "wss://{socket_host[1:]}.invalid"'] * bool(socket_host)
     return f"{{ {', '.join(fields)} }}"
 
 

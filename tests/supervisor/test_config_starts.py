@@ -121,6 +121,7 @@ EDIT_CASES = {
 }
 
 TWO_NODES = "start y: y1 y2; start: x1 x2"
+ROLLOUT = "start: x1; start y: y1; start: B x2; start y: B y2"
 OTHER_CASES = [
     # Nothing is merged.
     ("start: A a/1; apply: A B a/1; start: A a/2", "A B a/1"),
@@ -165,6 +166,9 @@ OTHER_CASES = [
     (f"{TWO_NODES}; apply: y1 y2", "y1 y2"),
     ("start y: y1; start: x1; start y: y2; start: x2; start y: y3", "x2"),
     ("start: x1; start y: y1; start y: B y2", "B x1"),
+    (f"{ROLLOUT}; start y: y1; start: x1", "x1"),
+    (f"{ROLLOUT}; start y: y1; start: x1; start: x1; start: C x1", "C x1"),
+    ("start: a/1; start y: a/1; start: a/2; start y: a/2; start y: a/3; start: a/1", "a/3"),
     ("start y: a1 a2; start: a2 x1", "a1 a2"),
     ("start y: y1; start: x1 x2", "y1"),
     ("start y: y1; start: x1 x2; start y: y1 y2; start: x1 x2", "x1 x2"),
@@ -230,3 +234,11 @@ async def test_outdated_file_that_is_copied_anew_does_not_revert_an_apply(config
 
     chains = (await config_steps.open_active_config()).config.chains
     check_expected(chains == parse_notation("A B").chains, "the applied source is removed")
+
+
+@mark_known_issue("An entry is a node's own only if its url or headers differ from the stored ones")
+async def test_node_uses_its_own_websocket_url_beside_a_shared_url(config_steps):
+    await config_steps.run_steps("start y: a~y; start: a~x")
+
+    chains = (await config_steps.open_active_config()).config.chains
+    check_expected(chains == parse_notation("a~x").chains, "it uses the websocket_url of node y")
