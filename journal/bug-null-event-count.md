@@ -18,3 +18,5 @@
 Null is a refusal and no wrong answer, the events of that segment are refused for just as long, and the status requests its repair.
 
 **Test.** `test_status_has_the_event_count_while_a_segment_is_missing`, whose second case is an expected failure.
+
+**Looked at again.** A status could stay at the last watermark that its process has counted. But another process of the node may have reported a higher one, and a new process has none. So the checker still accepts null for 60 s.

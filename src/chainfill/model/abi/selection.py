@@ -30,6 +30,8 @@ from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import Address, count_trailing_zeros, get_address, load8, load64, store64
 
 _OPERATORS: tuple[Operator, ...] = ("eq", "gte", "lte")
+_RENDERED_EQUALITY = len(_OPERATORS)
+"""The operator for operands with U+FFFD, which alone can equal a string that is not valid UTF-8."""
 _TEST_HEADER = struct.Struct("4q")
 """An event's index, the step of an argument or -1, the operator, and the size of the operands that follow."""
 _TEST_HEADER_SIZE = _TEST_HEADER.size
@@ -70,7 +72,8 @@ class EventMatcher:
                 operands = encode_operands(get_parameter(event, path), operator, texts)
                 encoded = b"".join([len(item).to_bytes(8, "little") + item for item in operands])
                 step = program.value_steps[index, path]
-                parts += _TEST_HEADER.pack(index, step, _OPERATORS.index(operator), len(encoded)), encoded
+                code = _RENDERED_EQUALITY if "\ufffd" in "".join(texts) else _OPERATORS.index(operator)
+                parts += _TEST_HEADER.pack(index, step, code, len(encoded)), encoded
         self._tests = b"".join(parts)
 
     def clear_rejected_sources(self, logs: LogBatch, masks: NDArray[np.uint64]) -> int:
@@ -117,7 +120,7 @@ def _test_value(steps: Integers, step: int, word: Address, data: Address, test: 
     operand, stop = test + _TEST_HEADER_SIZE + 8, test + _TEST_HEADER_SIZE + load64(test + 24)
     while operand <= stop:
         size = load64(operand - 8)
-        if kind == layout.STRING:
+        if kind == layout.STRING and operator == _RENDERED_EQUALITY:
             value = data + load64(word)
             order = 0 if _is_rendered_as(value, value + load64(word + 8), operand, operand + size) else 1
         elif kind > layout.HEX:
