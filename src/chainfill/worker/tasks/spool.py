@@ -12,6 +12,11 @@ from chainfill.storage.record_builder import create_id
 MEMORY_BYTES = 48 << 20
 RANGE_BYTES = 256
 """The Python objects of a queued range. Under a range cap, most ranges have no logs."""
+WAITING_TASK_BYTES = 2 << 20
+"""What a waiting task counts toward the leader's read-ahead limit, beside its ranges.
+
+That limit is sized for logs on disk, but the task's 65 KiB of objects stay in memory.
+"""
 
 
 @dataclasses.dataclass
@@ -24,9 +29,14 @@ class SpoolSpace:
 
 class Spool:
     def __init__(self, space: SpoolSpace) -> None:
-        self.nbytes = 0
+        self._range_bytes = 0
         self._space = space
         self._queue: asyncio.Queue[tuple[FetchedRange, Path | None, int] | None] = asyncio.Queue()
+
+    @property
+    def nbytes(self) -> int:
+        """The share of the read-ahead limit. It is 0 if no range waits."""
+        return self._range_bytes and self._range_bytes + WAITING_TASK_BYTES
 
     def put(self, fetched: FetchedRange) -> None:
         size, path = fetched.logs.nbytes + RANGE_BYTES, None
@@ -36,7 +46,7 @@ class Spool:
             fetched = dataclasses.replace(fetched, logs=LogBatch.empty())
         else:
             self._space.memory_bytes += size
-        self.nbytes += size
+        self._range_bytes += size
         self._queue.put_nowait((fetched, path, size))
 
     def finish(self) -> None:
@@ -62,7 +72,7 @@ class Spool:
                 self._release(*entry[1:])
 
     def _release(self, path: Path | None, size: int) -> None:
-        self.nbytes -= size
+        self._range_bytes -= size
         if path is None:
             self._space.memory_bytes -= size
         else:
