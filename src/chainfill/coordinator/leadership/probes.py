@@ -10,6 +10,8 @@ import random
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+import msgspec
+
 from chainfill.metastore.coordinators import ProbeRequest
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.calls import Call
@@ -21,7 +23,9 @@ from chainfill.rpc.endpoints.rate_limiter import RateLimiter
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import build_header_call
 
-PROBE_CALLS = (build_header_call("latest"), Call("eth_getBlockReceipts", ("latest",)))
+_PADDED_TAG = msgspec.Raw(b'"latest"'.ljust(2048))
+"""It fills a packet, as a query with many addresses does. A link may lose only such packets."""
+PROBE_CALLS = (build_header_call("latest"), Call("eth_getBlockReceipts", (_PADDED_TAG,)))
 """The receipts only give the probe the size of a block, so an endpoint may lack them."""
 PROBE_TIMEOUT_SECONDS = 1.2
 MAX_PROBE_COUNT = 20
