@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+import copy
 import logging
+import time
 from collections import Counter
 from collections.abc import AsyncGenerator, Callable, Sequence
+from functools import partial
 from itertools import groupby
 from operator import attrgetter
 
 import msgspec
 
+from chainfill.coordinator.call_hedge import MIN_HEDGE_SECONDS, CallHedge, LocalRuns
 from chainfill.coordinator.scheduling.chain_workers import ChainWorkers
 from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.ingest.calls.endpoint_caller import CallOutput
@@ -22,6 +26,7 @@ from chainfill.model.config.derived import CallDefinition, TransactionField
 from chainfill.protocol import CallOutputs, CancelCalls, ExecuteCalls, FetchedTransactions, FetchTransactions
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
+from chainfill.runtime.fault_isolation import FaultBoundary, spawn_task
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.record_builder import create_id
 
@@ -33,6 +38,9 @@ MAX_SILENT_INTERVAL_COUNT = 24
 """After these without a result, the leader makes the calls itself. One without spare rate does not count."""
 MAX_LOCAL_CALLS = 32
 """The leader makes this few itself, which is one round trip less for a new block."""
+NEW_BLOCK_PRIORITY = 0
+AVOIDANCE_SECONDS = 60.0
+"""After a failed or overtaken task, other nodes are preferred for this long."""
 
 
 class _SilentWorkerError(Exception):
@@ -50,18 +58,26 @@ class CallDelegator:
         self._executors = ExecutorPool()
         self._downloader = TransactionDownloader(client)
         self._tasks: dict[str, tuple[WorkerSession, asyncio.Queue[CallOutputs | None]]] = {}
+        self._failure_times: dict[str, float] = {}
+        """By node, oldest first."""
+        self._hedge_seconds: dict[str, float] = {}
+        """By the name of the call, or "" for transactions."""
 
     async def execute_calls(
         self, call: CallDefinition, requests: Sequence[CallRequest], priority: int
     ) -> AsyncGenerator[list[CallOutput]]:
         """Like `CallExecutor.execute_calls`. Another worker continues where one has left."""
+
+        def execute_locally(requests: Sequence[CallRequest], index: int) -> AsyncGenerator[list[CallOutput]]:
+            return self._executors.get_executor(call).execute_calls(self._client, requests[index:], priority)
+
         has_timed_out = False
         while requests:
             if len(requests) > MAX_LOCAL_CALLS and not has_timed_out and (session := self._choose_session()):
                 message = ExecuteCalls(self._chain_key, create_id(), call, list(requests), priority)
-                runs = self._run_task(session, message, len(requests))
+                runs = self._run_task(session, message, len(requests), partial(execute_locally, requests))
             else:
-                runs = self._executors.get_executor(call).execute_calls(self._client, requests, priority)
+                runs = execute_locally(requests, 0)
             answered_count = 0
             try:
                 async with contextlib.aclosing(runs):
@@ -86,11 +102,17 @@ class CallDelegator:
     async def _complete_part(
         self, transactions: list[Transaction], fields: Sequence[TransactionField], priority: int
     ) -> None:
+        async def fetch_locally(_: int) -> AsyncGenerator[list[CallOutput]]:
+            copies = copy.deepcopy(transactions)
+            await self._downloader.complete_transactions(copies, fields, priority)
+            yield [msgspec.msgpack.encode(FetchedTransactions([item.values for item in copies], None))]
+
         is_small = transactions[0].block_number == transactions[-1].block_number
         while not is_small and len(transactions) > MAX_LOCAL_CALLS and (session := self._choose_session()):
             message = FetchTransactions(self._chain_key, create_id(), tuple(fields), transactions, priority)
             try:
-                outputs = [item async for run in self._run_task(session, message, 1) for item in run]
+                runs = self._run_task(session, message, 1, fetch_locally)
+                outputs = [item async for run in runs for item in run]
             except _SilentWorkerError:
                 break
             for output in outputs:
@@ -99,6 +121,7 @@ class CallDelegator:
                 for transaction, values in zip(transactions, result.values, strict=True):
                     transaction.values = values
                 if result.error is not None:
+                    self._record_failure(session)
                     raise RpcError(result.error)
                 return
         await self._downloader.complete_transactions(transactions, fields, priority)
@@ -121,8 +144,20 @@ class CallDelegator:
             return None
         task_counts = Counter(owner for owner, _ in self._tasks.values())
         mean_count = len(self._tasks) / len(workers.pool)
-        session = workers.find_session(lambda item: task_counts[item] <= mean_count)
-        return session or workers.find_session(lambda _: True)
+        start_time = time.monotonic() - AVOIDANCE_SECONDS
+        nodes = workers.pool.sessions_by_node
+        failed = [node for node, at in self._failure_times.items() if at > start_time and node in nodes]
+        # If all nodes have failed, they take turns.
+        avoided = set(failed[len(failed) == len(nodes) :])
+        return (
+            workers.find_session(lambda item: item.node not in avoided and task_counts[item] <= mean_count)
+            or workers.find_session(lambda item: item.node not in avoided)
+            or workers.find_session(lambda _: True)
+        )
+
+    def _record_failure(self, session: WorkerSession) -> None:
+        self._failure_times.pop(session.node, None)
+        self._failure_times[session.node] = time.monotonic()
 
     async def _receive_outputs(
         self, session: WorkerSession, messages: asyncio.Queue[CallOutputs | None]
@@ -134,24 +169,44 @@ class CallDelegator:
                     return await messages.get()
             silent_count += self._has_spare_rate()
         logger.warning("Worker %s returns no results of calls for chain %s", session.name, self._chain_key)
+        self._record_failure(session)
         raise _SilentWorkerError
 
     async def _run_task(
-        self, session: WorkerSession, request: ExecuteCalls | FetchTransactions, output_count: int
+        self,
+        session: WorkerSession,
+        request: ExecuteCalls | FetchTransactions,
+        output_count: int,
+        run_locally: LocalRuns,
     ) -> AsyncGenerator[list[CallOutput]]:
-        task_id, remaining_count = request.task_id, output_count
+        task_id, name = request.task_id, request.call.name if isinstance(request, ExecuteCalls) else ""
         _, messages = self._tasks[task_id] = session, asyncio.Queue[CallOutputs | None]()
         assert self.workers is not None
         self.workers.send_task(
             session, lambda: session.channel.send(request) if task_id in self._tasks else None
         )
+        hedge, hedging = CallHedge(self._hedge_seconds.get(name, MIN_HEDGE_SECONDS)), None
+        if request.priority == NEW_BLOCK_PRIORITY:
+            runs = hedge.run(run_locally, messages, self._has_spare_rate)
+            hedging = spawn_task(runs, FaultBoundary("A hedge of a worker's calls"))
         try:
-            while remaining_count and (message := await self._receive_outputs(session, messages)) is not None:
+            while hedge.output_count < output_count:
+                if (message := await self._receive_outputs(session, messages)) is None:
+                    return
                 if message.error is not None:
+                    self._record_failure(session)
                     raise RpcError(message.error)
-                remaining_count -= len(message.outputs)
-                yield message.outputs
+                outputs = hedge.select_new_outputs(message)
+                if hedging is not None and hedge.output_count >= output_count:
+                    hedging.cancel()
+                    self._hedge_seconds[name] = hedge.get_next_delay()
+                if outputs:
+                    yield outputs
         finally:
             del self._tasks[task_id]
-            if remaining_count:
+            if hedging is not None:
+                hedging.cancel()
+            if hedge.has_overtaken:
+                self._record_failure(session)
+            if hedge.worker_count < output_count:
                 session.channel.send(CancelCalls(self._chain_key, task_id))

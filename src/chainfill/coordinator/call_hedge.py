@@ -1,0 +1,74 @@
+"""The leader repeats the calls of a worker that is late with a new block, whose state is soon pruned."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncGenerator, Callable
+
+from chainfill.ingest.calls.endpoint_caller import CallOutput
+from chainfill.protocol import CallOutputs
+from chainfill.rpc.errors import RpcError
+
+MIN_HEDGE_SECONDS, MAX_HEDGE_SECONDS = 2.0, 16.0
+"""Without a result from the worker."""
+CHECK_INTERVAL_SECONDS = 0.5
+_LOCAL_TASK_ID = ""
+
+LocalRuns = Callable[[int], AsyncGenerator[list[CallOutput]]]
+"""Yields a task's outputs from an index on, from the leader's own calls."""
+
+
+class CallHedge:
+    """Joins the outputs of one task from its worker and from the leader. The worker is not interrupted."""
+
+    def __init__(self, delay_seconds: float) -> None:
+        self.output_count = 0
+        """Of the longer one of both prefixes."""
+        self.worker_count = 0
+        self.has_overtaken = False
+        """Whether the leader has had results, and the worker none since the leader's start."""
+        self._local_count = 0
+        self._delay_seconds = delay_seconds
+        self._has_started = self._has_worker_resumed = False
+        self._result_time = time.monotonic()
+        self._longest_wait = 0.0
+
+    async def run(
+        self,
+        run_locally: LocalRuns,
+        messages: asyncio.Queue[CallOutputs | None],
+        has_spare_rate: Callable[[], bool],
+    ) -> None:
+        """`messages` has the worker's unread outputs, and gets the leader's."""
+        while True:
+            if (delay := self._result_time + self._delay_seconds - time.monotonic()) > 0:
+                await asyncio.sleep(delay)
+            elif messages.empty() and has_spare_rate():
+                break
+            else:  # Without spare rate, the worker may be waiting for permits, which a hedge would take.
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        self._has_started, self._local_count = True, self.output_count
+        with contextlib.suppress(RpcError):  # The worker may still succeed, or report its own error.
+            async with contextlib.aclosing(run_locally(self._local_count)) as runs:
+                async for outputs in runs:
+                    messages.put_nowait(CallOutputs("", _LOCAL_TASK_ID, outputs))
+
+    def select_new_outputs(self, message: CallOutputs) -> list[CallOutput]:
+        """Return those that the other side has not returned already."""
+        if message.task_id == _LOCAL_TASK_ID:
+            start, self._local_count = self._local_count, self._local_count + len(message.outputs)
+        else:
+            start, self.worker_count = self.worker_count, self.worker_count + len(message.outputs)
+            now, self._has_worker_resumed = time.monotonic(), self._has_started
+            self._longest_wait, self._result_time = max(self._longest_wait, now - self._result_time), now
+        self.has_overtaken = self._has_started and not self._has_worker_resumed
+        outputs = message.outputs[self.output_count - start :]
+        self.output_count += len(outputs)
+        return outputs
+
+    def get_next_delay(self) -> float:
+        """Call after the last output. A worker that has kept up with the leader shows a slow provider."""
+        if self.has_overtaken:
+            return self._delay_seconds
+        seconds = 2 * self._longest_wait if self._longest_wait > MIN_HEDGE_SECONDS else 0
+        return min(max(seconds, self._delay_seconds / 2, MIN_HEDGE_SECONDS), MAX_HEDGE_SECONDS)
