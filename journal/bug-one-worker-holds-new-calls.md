@@ -14,11 +14,12 @@ beside idle workers. With 128 blocks of state, results were lost for good.
 |---|---|
 | Cancel the worker's task after 2 s | A slow provider would lose 2 s in each step, and a leader with the bad link would replace a worker that is only slow |
 | The leader makes all calls of new blocks | A catch-up has tens of thousands, and the leader's core is the limit of a chain |
-| Hedge without spare rate too | Both sides would share the permits, and a step would take twice as long |
+| Hedge while the worker waits for a permit | Both sides would share the rate, and a step would take twice as long. For that reason a hedge without spare rate also ends with the worker's next result |
+| Hedge only with spare rate | The first version. Beside a backfill that takes the whole rate, the bug remained |
 
 **Cost.** A provider that becomes slower than 2 s gets the calls of one step twice. The delay then rises to twice the worker's wait, up to 16 s, and halves with each fast step. A bad node delays one step by 2 s each minute.
 
-**Still open.** While the rate limit is used up, or in the history, nothing is hedged. There the worker is left only after its task has failed.
+The history is not hedged, since its state is not about to be pruned. There a worker is left after an error, or after 120 s of silence.
 
 **Checked.** In the tester's script with lost packets, 0.3 s blocks and 128 blocks of state, no sample of the 70 s trailed by more than 2 blocks.
 

@@ -26,7 +26,7 @@ def test_leader_makes_the_calls_of_a_silent_worker_unless_that_may_be_waiting_fo
         delegator.workers = ChainWorkers(LeadChain("chain", "chain", 1, 0, ()), WorkerPool())
         worker = connect_worker(delegator.workers, "silent")
         requests = [CallRequest(number, b"", FIRST, FACTORY) for number in range(2 * MAX_LOCAL_CALLS)]
-        async with aclosing(delegator.execute_calls(parse_calls().calls[0], requests, 0)) as runs:
+        async with aclosing(delegator.execute_calls(parse_calls().calls[0], requests, 1)) as runs:
             next_run = asyncio.create_task(anext(runs))
             await asyncio.sleep(1000)
             assert not next_run.done()

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import random
 import time
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -21,7 +22,6 @@ from chainfill.ingest.calls.requests import CallRequest
 from chainfill.ingest.transactions.responses import Transaction
 from chainfill.protocol import CallOutputs, CancelCalls, ExecuteCalls, Hello, LeadChain
 from chainfill.rpc.errors import RpcError
-from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.ingest.test_calls import FACTORY, FIRST, parse_calls
 
 REQUESTS = [CallRequest(number, b"", FIRST, FACTORY) for number in range(2 * MAX_LOCAL_CALLS)]
@@ -34,15 +34,16 @@ class Cluster:
 
     def __init__(self, **delays):
         self.delays, self.has_spare_rate, self.executor_names = {"leader": 0.01} | delays, True, []
-        client = SimpleNamespace(chain=SimpleNamespace(endpoints=()))
+        client = SimpleNamespace(chain=SimpleNamespace(endpoints=(), definition=SimpleNamespace(name="test")))
         self.delegator = CallDelegator("chain", client, lambda: self.has_spare_rate)
         executor = SimpleNamespace(execute_calls=lambda _, requests, __: self.execute("leader", requests))
         self.delegator._executors.get_executor = lambda _: executor
         self.delegator.workers = workers = ChainWorkers(LeadChain("chain", "chain", 1, 0, ()), WorkerPool())
-        self.worker_tasks = {}
+        self.worker_tasks, self.awaits_permit, self.run_counts = {}, False, Counter()
         for name in sorted(delays.keys() - {"leader"}):
             channel = SimpleNamespace(send=functools.partial(self.handle_message, name))
             workers.pool.add_session(session := WorkerSession(Hello(name, name), channel, None))
+            session.permits.is_waiting = lambda *_: self.awaits_permit
             workers.offer_chain(session)
             workers.record_join(session)
 
@@ -52,6 +53,7 @@ class Cluster:
             if isinstance(delay := self.delays[name], Exception):
                 raise delay
             await asyncio.sleep(delay() if callable(delay) else delay)
+            self.run_counts[name] += 1
             yield [b"%d" % request.block_number for request in requests[start : start + RUN_LENGTH]]
 
     def handle_message(self, name, message):
@@ -134,7 +136,7 @@ def test_slow_provider_gets_the_calls_of_only_one_step_twice_and_its_recovery_re
 )
 def test_no_call_is_repeated(run, delay, has_spare_rate, priority, commit_seconds):
     cluster = Cluster(worker=delay)
-    cluster.has_spare_rate = has_spare_rate
+    cluster.has_spare_rate, cluster.awaits_permit = has_spare_rate, not has_spare_rate
     run(cluster.time_step(priority, commit_seconds))
     assert cluster.executor_names == ["worker"]
 
@@ -161,9 +163,15 @@ def test_leader_fetches_the_transactions_of_new_blocks_beside_a_worker_that_hang
     assert [item.values for item in transactions] == [{"gas_used": number} for number in range(len(REQUESTS))]
 
 
-@mark_known_issue("Without spare rate, a silent worker may be waiting for permits")
-def test_hanging_worker_holds_up_no_new_block_while_the_rate_is_used_up(run):
-    cluster = Cluster(bad=60, good=0.01)
+def test_hanging_worker_that_has_its_permits_holds_up_no_new_block_while_the_rate_is_used_up(run):
+    cluster = Cluster(bad=HANGING_SECONDS, good=0.01)
     cluster.has_spare_rate = False
-    seconds = run(cluster.time_step())
-    check_expected(seconds < 10, f"the calls of a new block took {seconds:.0f} s")
+    assert run(cluster.time_step()) < 2.1
+
+
+def test_hedge_without_spare_rate_ends_with_the_next_result_of_the_worker(run):
+    cluster = Cluster(leader=3, worker=3)
+    cluster.has_spare_rate = False
+    run(cluster.time_step())
+    assert cluster.executor_names == ["worker", "leader"]
+    assert cluster.run_counts["leader"] == 0

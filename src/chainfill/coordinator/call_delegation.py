@@ -155,6 +155,12 @@ class CallDelegator:
             or workers.find_session(lambda _: True)
         )
 
+    def _awaits_permit(self, session: WorkerSession) -> bool:
+        priorities = range(NEW_BLOCK_PRIORITY, NEW_BLOCK_PRIORITY + 1)
+        return not self._has_spare_rate() and session.permits.is_waiting(
+            self._client.chain.definition.name, priorities
+        )
+
     def _record_failure(self, session: WorkerSession) -> None:
         self._failure_times.pop(session.node, None)
         self._failure_times[session.node] = time.monotonic()
@@ -187,7 +193,7 @@ class CallDelegator:
         )
         hedge, hedging = CallHedge(self._hedge_seconds.get(name, MIN_HEDGE_SECONDS)), None
         if request.priority == NEW_BLOCK_PRIORITY:
-            runs = hedge.run(run_locally, messages, self._has_spare_rate)
+            runs = hedge.run(run_locally, messages, partial(self._awaits_permit, session))
             hedging = spawn_task(runs, FaultBoundary("A hedge of a worker's calls"))
         try:
             while hedge.output_count < output_count:
@@ -200,6 +206,8 @@ class CallDelegator:
                 if hedging is not None and hedge.output_count >= output_count:
                     hedging.cancel()
                     self._hedge_seconds[name] = hedge.get_next_delay()
+                elif hedging is not None and hedge.has_worker_resumed and not self._has_spare_rate():
+                    hedging.cancel()
                 if outputs:
                     yield outputs
         finally:

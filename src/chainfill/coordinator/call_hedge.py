@@ -27,9 +27,11 @@ class CallHedge:
         self.worker_count = 0
         self.has_overtaken = False
         """Whether the leader has had results, and the worker none since the leader's start."""
+        self.has_worker_resumed = False
+        """Whether the worker has had a result since the leader's start."""
         self._local_count = 0
         self._delay_seconds = delay_seconds
-        self._has_started = self._has_worker_resumed = False
+        self._has_started = False
         self._result_time = time.monotonic()
         self._longest_wait = 0.0
 
@@ -37,15 +39,15 @@ class CallHedge:
         self,
         run_locally: LocalRuns,
         messages: asyncio.Queue[CallOutputs | None],
-        has_spare_rate: Callable[[], bool],
+        awaits_permit: Callable[[], bool],
     ) -> None:
         """`messages` has the worker's unread outputs, and gets the leader's."""
         while True:
             if (delay := self._result_time + self._delay_seconds - time.monotonic()) > 0:
                 await asyncio.sleep(delay)
-            elif messages.empty() and has_spare_rate():
+            elif messages.empty() and not awaits_permit():
                 break
-            else:  # Without spare rate, the worker may be waiting for permits, which a hedge would take.
+            else:  # A hedge would only compete for the permits that the worker awaits.
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         self._has_started, self._local_count = True, self.output_count
         with contextlib.suppress(RpcError):  # The worker may still succeed, or report its own error.
@@ -59,9 +61,9 @@ class CallHedge:
             start, self._local_count = self._local_count, self._local_count + len(message.outputs)
         else:
             start, self.worker_count = self.worker_count, self.worker_count + len(message.outputs)
-            now, self._has_worker_resumed = time.monotonic(), self._has_started
+            now, self.has_worker_resumed = time.monotonic(), self._has_started
             self._longest_wait, self._result_time = max(self._longest_wait, now - self._result_time), now
-        self.has_overtaken = self._has_started and not self._has_worker_resumed
+        self.has_overtaken = self._has_started and not self.has_worker_resumed
         outputs = message.outputs[self.output_count - start :]
         self.output_count += len(outputs)
         return outputs
