@@ -76,6 +76,8 @@ class RepairDriver:
         """Has no effect on a request that has started."""
         if not self._tracker.has_request(request):
             records = self._tracker.add_request(request)
+            if records and all(map(self._tracker.lost_objects.has_record, records)):
+                return  # The replication reports it again in every round.
             subject = request.object_key or f"blocks {request.first_block} to {request.last_block}"
             logger.warning("Repairing %s of chain %s: %d records", subject, request.chain_key, len(records))
 
