@@ -1,6 +1,6 @@
 # A key got more than its quota after the cache was deleted
 
-**Found by** a model, while it listed the known issues. It shows when the cache is deleted under a running node, and one of its API processes then restarts.
+**Found** in the list of known issues, which does not say who saw it first. It shows when the cache is deleted under a running node, and one of its API processes then restarts.
 
 **Cause.** The processes map the quotas and the clients' loads from two files. The running ones kept the deleted files, and the new one created others, so each group granted the whole quota.
 
