@@ -14,5 +14,5 @@ For those below, an honest provider gives the same responses for as long as the 
 **Not covered by this argument.** An honest endpoint that trails shows the old branch after each reorg, and is not awaited then. A bounded delay removes that wrong read, so it is [an open bug](bug-reorg-skips-second-read.md).
 The first row is partly a choice too, as it says.
 
-**Tests.** Expected failures: `known_failures.txt`, `test_new_block_is_right_although_every_response_for_it_is_wrong`, `test_stopped_backend_limits.py`,
+**Tests.** Expected failures: `known_failures.txt`, the rows `head/block_is_indexed_*`, `test_stopped_backend_limits.py`,
 `test_lagging_backend_is_not_taken_for_a_node_that_unwinds[probe-0]` and `test_endpoint_that_lags_by_over_30_seconds_confirms_no_abandoned_block`.

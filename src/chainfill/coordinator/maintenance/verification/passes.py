@@ -90,7 +90,7 @@ class Pass:
     _has_endpoint_failed: bool = False
     """During `silent_seconds`. A task that merely hangs may be waiting for the storage nodes."""
     _failed_seconds: float = 0.0
-    """For how long its endpoint has been failing or unhealthy without interruption."""
+    """Since `_has_endpoint_failed` was set."""
     _awaited_block: tuple[int, float] = -1, -math.inf
     """A block that its endpoint has trailed, and since when."""
     _trailed_blocks: tuple[tuple[int, int], ...] = ()
@@ -161,9 +161,8 @@ class Pass:
         if self.task_count or self.is_unavailable or self.is_failing:
             self._stuck_seconds += seconds
             self.silent_seconds += seconds * counts_silence
-            self._has_endpoint_failed |= self.is_unavailable
-            has_failed = self._has_endpoint_failed or not is_healthy
-            self._failed_seconds = self._failed_seconds + seconds if has_failed else 0.0
+            self._has_endpoint_failed |= self.is_unavailable or not is_healthy
+            self._failed_seconds += seconds * self._has_endpoint_failed
 
     def decide_silence(self, response_age: float | None) -> None:
         """`response_age` is the seconds since any endpoint has answered its nodes. None if it has no node.
