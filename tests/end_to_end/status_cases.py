@@ -271,7 +271,7 @@ def check_known_issue_few_calls_are_refused_beside_a_table_at_2_calls_a_second(d
     assert counters["calls_by_method"]["eth_call"], counters
     assert statuses[-1]["call_frontier"] < statuses[-1]["watermark"]
     refused_count, call_count = counters["refusals_by_reason"].get("rate", 0), counters["calls"]
-    check_expected(refused_count < 0.15 * call_count, f"{refused_count} of {call_count} calls are refused")
+    check_expected(refused_count < 0.03 * call_count, f"{refused_count} of {call_count} calls are refused")
 
 
 def check_watermark_is_at_the_head_within_15_seconds_after_a_low_rate_limit_has_ended(directory):

@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from aiohttp import web
 
 from chainfill.model.abi import parse_signature
-from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc import limit_probe
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import build_head_filter
 from tests.harness.head_reader import fetch_head_logs
 from tests.harness.waiting import wait_until_async
@@ -171,3 +175,25 @@ async def test_limit_of_one_address_that_is_worded_as_a_rate_limit_is_learned():
     async with open_client(provider, definition=definition) as (client, permits), asyncio.timeout(120):
         assert await fetch_keys(client, 0, 300, definition) == provider.list_keys(0, 300)
         assert get_learned_limits(permits)["max_addresses"] == 1
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "accepted_size", "seconds", "expects_search"),
+    [(16, 64, 29, False), (16, 64, 31, True), (16, 8, 0, True), (2, 64, 0, True)],
+)
+def test_rate_limit_of_a_batch_starts_no_search_soon_after_one_as_large_was_accepted(
+    monkeypatch, batch_size, accepted_size, seconds, expects_search
+):
+    clock, searches = SimpleNamespace(now=0), []
+    monkeypatch.setattr(limit_probe, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    probe, call = limit_probe.LimitProbe(lambda search: searches.append(search.close())), build_header_call(1)
+    probe.record_success(call, accepted_size)
+    probe.record_success(call, 1)
+    clock.now, failure = seconds, Failure(Outcome.RATE_LIMITED, "Too many requests")
+
+    for _ in range(2):
+        probe.record_failure(
+            limit_probe.FailedRequest([call] * batch_size, call, failure, seconds, None, None, False)
+        )
+
+    assert bool(searches) == expects_search

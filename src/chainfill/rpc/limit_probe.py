@@ -22,6 +22,10 @@ FIRST_RETEST_DELAY = 1.0
 MAX_RETEST_DELAY = INFERRED_LIMIT_LIFETIME / 2
 MAX_OVERSIZED_BLOCKS = 64
 MAX_EMPTY_TRIALS = 6
+MIN_PACED_BATCH_SIZE = 2
+"""A lower rate makes no batch smaller than this, so only a search can end its refusals."""
+ACCEPTED_BATCH_SECONDS = 30.0
+"""For this long after a batch was accepted, a rate limit's error for one of its size is believed."""
 
 NO_RESPONSE = Failure(Outcome.TIMEOUT, "no response")
 _RANGE_OUTCOMES = (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS, Outcome.QUERY_TOO_SLOW)
@@ -65,6 +69,8 @@ class LimitProbe:
         self._start_task = start_task
         self._streaks: defaultdict[str, FailureStreak] = defaultdict(FailureStreak)
         """By method."""
+        self._accepted_batches: dict[str, tuple[int, float]] = {}
+        """By method, the size of the largest recent one, and when that expires."""
         self._search: asyncio.Task[None] | None = None
         self._suspect_signature: int | None = None
         """Of the error under search, once the smallest request has not drawn it."""
@@ -83,6 +89,12 @@ class LimitProbe:
     def record_success(self, call: Call, batch_size: int) -> None:
         if streak := self._streaks.get(call.method):
             streak.record_success(measure_shape(call, batch_size))
+        if batch_size >= self._get_accepted_batch_size(call.method):
+            self._accepted_batches[call.method] = batch_size, time.monotonic() + ACCEPTED_BATCH_SECONDS
+
+    def _get_accepted_batch_size(self, method: str) -> int:
+        size, expiry_time = self._accepted_batches.get(method, (0, 0.0))
+        return size if time.monotonic() < expiry_time else 0
 
     def record_failure(self, request: FailedRequest) -> None:
         call, outcome = request.call, request.failure.outcome
@@ -91,6 +103,11 @@ class LimitProbe:
             return  # The caller narrows the range. The class is in doubt only once that has not helped.
         if outcome is Outcome.TOO_MANY_RESULTS and "Receipt" in call.method:
             return  # The caller halves the batch. The size of these receipts says nothing about others.
+        is_rate_limit = outcome is Outcome.RATE_LIMITED and call.method != "eth_getLogs"
+        if is_rate_limit and MIN_PACED_BATCH_SIZE < shape.batch_size <= self._get_accepted_batch_size(
+            call.method
+        ):
+            return  # A token bucket refuses batches first, and a search hides its refusals from the limiter.
         if outcome in (*_RANGE_OUTCOMES, Outcome.TIMEOUT):
             shape = shape._replace(block_count=0)
         if shape == SMALLEST_SHAPE or self._search is not None or self.is_oversized(call, request.failure):
