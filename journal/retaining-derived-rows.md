@@ -35,6 +35,9 @@ then made the calls of the same block's `Swap` unreadable in an upgraded store.
 No metadata tell a page's format, so each timeline's pages are read once, and one key holds the position. For a page without checksums the leader scans its logs, a quarter of the time.
 The replaced pages stay on disk until the garbage collection, and the next backup copies the new ones. A change that comes before a page's turn is handled as before.
 
+**An operator's `repair`** still deletes the rows of earlier configs in its range, or a later config would copy the values that the operator doubts. It no longer does if a timeline in use could not be fetched again there.
+Keeping them always needs a stored mark that makes a returning table prefer the provider, which is a new format. Keeping them unmarked would trade this loss for a wrong answer.
+
 **A wrong guess.** I first matched a transaction's row only by its index, so a repair from an endpoint that numbers transactions differently needed all of them again. Retired rows are now also found by checksum alone.
 Other timelines are not: with 32 bits, a billion new transactions in blocks of 100 would give about 20 false matches.
 

@@ -567,3 +567,21 @@ async def test_backup_names_a_lost_page(filled_leader, monkeypatch):
 
     assert (await segment_backup.list_blobs(Mock()))["test-1"].count(blob) == 1
     assert (await segment_backup.describe_unrepairable_objects(Mock())).keys() == {blob.key}
+
+
+@pytest.mark.parametrize(
+    "kept_timings",
+    [
+        ("every_event",),
+        pytest.param((), marks=mark_known_issue("No table in use shows that the state is gone")),
+    ],
+)
+async def test_repair_keeps_the_call_results_of_a_removed_table_that_no_endpoint_serves(leader, kept_timings):
+    await leader.index_history(definition := build_definition(fields=()), BLOCK_COUNT)
+    [spec] = (item for item in list_timeline_specs(definition) if item.label == "calls.first_event")
+    stored_rows = await leader.read_rows(spec)
+    await leader.apply_definition(build_definition(fields=(), has_pool=False, timings=kept_timings))
+
+    assert bool(await leader.repair_derived_rows(1, 50)) == bool(kept_timings)
+
+    check_expected(await leader.read_rows(spec) == stored_rows, "the repair has deleted them")

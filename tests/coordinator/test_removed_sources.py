@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.repair.lost_objects import PASS_INTERVAL_SECONDS
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
+from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.operations import (
     ChildSetChange,
@@ -30,6 +31,7 @@ from tests.coordinator.test_repair_tracker import (
     repair_unchecked_blocks,
 )
 from tests.coordinator.test_unneeded_blocks import CHILDREN, EVENTS, build_record, create_state, lose_object
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.query.stored_chain import parse_definition
 
 ROOT, CHILD, GRANDCHILD = (source.fingerprint for source in DEFINITION.sources)
@@ -104,6 +106,21 @@ def test_changed_child_discards_only_the_sources_that_are_fetched_again():
 
     assert (count_rows(state, CHILD), count_rows(state, GRANDCHILD)) == (4, 8)
     assert state.unchecked_blocks == {GRANDCHILD: ((10, 19),)}
+
+
+@mark_known_issue("An automatic repair may remove no row, and a mark does not tell who has set it")
+def test_source_that_returns_after_an_operators_repair_loses_its_false_event_unasked():
+    state = create_reduced_state("Root")
+    (tracker := RepairTracker(state)).add_request(request := RepairRequest("test", None, 9, 9, "command"))
+    state.apply(state.sequence + 1, tracker.finish_request(request))
+    activate_definition(state, DEFINITION)
+    for check_request in list_check_requests("test", state):
+        tracker.add_request(check_request)
+
+    tracker.start_attempt("attempt", state.records["EVENTS 0"])
+
+    assert tracker.attempts["attempt"].requests
+    check_expected(tracker.attempts["attempt"].may_remove_rows, "the chain stalls until another `repair`")
 
 
 def test_lost_record_is_not_merged_while_no_config_needs_it():

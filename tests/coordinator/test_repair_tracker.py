@@ -37,6 +37,7 @@ from chainfill.metastore.repair_requests import REFUSED_REMOVAL, RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import DEFINITION
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.query.stored_chain import parse_definition
 
 REQUEST = RepairRequest("test", None, 5, 5)
@@ -141,6 +142,17 @@ def test_command_is_abandoned_once_only_refused_removals_are_left(
     assert tracker.explain_abandonment(request, 0, 100.0) is None
     reason = tracker.explain_abandonment(request, 0, 100.0 + PRUNED_TIMEOUT_SECONDS)
     assert (REFUSED_REMOVAL in (reason or ""), bool(reason)) == (is_abandoned, is_abandoned)
+
+
+@mark_known_issue("Giving up would mix old and new children")
+def test_command_that_has_changed_a_creation_ends_although_its_other_blocks_are_pruned(state):
+    tracker = RepairTracker(state)
+    tracker.add_request(request := RepairRequest("test", None, 5, 15, "command"))
+    tracker.add_creation_change(12, 12)
+
+    reasons = [tracker.explain_abandonment(request, 6, now) for now in (0.0, 86_400.0)]
+
+    check_expected(any(reasons), "the request is still pending after a day")
 
 
 def test_rejected_repair_stalls_and_is_retried_later(state, tracker):

@@ -1,6 +1,7 @@
 """The leader's timestamp pages, on a chain with far more blocks than rows."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,6 +15,7 @@ from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
 from chainfill.storage import BlobStore, MissingObjectError
 from chainfill.storage.timestamp_reader import TimestampReader
 from tests.coordinator.test_repair_tracker import activate_definition
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.harness.waiting import wait_until_async
 from tests.metastore.test_timestamps import try_operation
 from tests.model.logs.builders import Log
@@ -151,19 +153,34 @@ async def test_lost_page_is_discarded_only_once_an_endpoint_has_served_its_first
     replacement.cancel()
 
 
-async def test_lost_segment_of_a_removed_source_holds_up_no_timestamp_of_another(leader):
-    logs = [Log(RARE_BLOCKS[0], block_timestamp=0, source_mask=0b10)]
-    await leader.stored.add_record(logs, 0, 99, [1])
-    state = leader.stored.state
-    [record] = (item for item in state.records.values() if item.object_blobs)
+async def lose_record(leader):
+    """Return a record of the source `Busy` whose object is neither stored nor cached."""
+    await leader.stored.add_record([Log(RARE_BLOCKS[0], block_timestamp=0, source_mask=0b10)], 0, 99, [1])
+    [record] = (item for item in leader.stored.state.records.values() if item.object_blobs)
     await leader.stored.blobs.objects.delete([record.logs.key])
-    leader.driver._fetcher._blobs = BlobStore(
-        leader.stored.blobs.objects, leader.directory / "empty", 1 << 20
-    )
+    blobs = BlobStore(leader.stored.blobs.objects, leader.directory / "empty", 1 << 20)
+    leader.driver._blobs = leader.driver._fetcher._blobs = blobs
+    return record
+
+
+async def test_lost_segment_of_a_removed_source_holds_up_no_timestamp_of_another(leader):
+    await lose_record(leader)
     with pytest.raises(MissingObjectError):
         await leader.driver._fetcher.fetch_headers(RARE_BLOCKS[:1], is_urgent=True)
 
-    activate_definition(state, parse_definition(SOURCES.partition("[sources.Busy]")[0]))
+    activate_definition(leader.stored.state, parse_definition(SOURCES.partition("[sources.Busy]")[0]))
 
     fetched = await leader.driver._fetcher.fetch_headers(RARE_BLOCKS[:1], is_urgent=True)
     assert fetched.timestamps.tolist() == [RARE_BLOCKS[0] + 1]
+
+
+@mark_known_issue("Only its rows tell which timestamps it needs when its source returns")
+async def test_lost_segment_of_a_removed_source_holds_up_no_page(leader):
+    record = await lose_record(leader)
+    activate_definition(leader.stored.state, parse_definition(SOURCES.partition("[sources.Busy]")[0]))
+    blocks = None
+
+    with contextlib.suppress(MissingObjectError):
+        blocks = await leader.driver._list_needed_blocks([record], (0, PAGE_BLOCK_COUNT - 1))
+
+    check_expected(blocks is not None, "timestamp_frontier stands until the source is pruned")

@@ -188,7 +188,8 @@ class DerivedDriver:
         failures = await self._refetch_timelines(
             lambda key: find_repairable_blocks(self._state, key, *blocks), is_damaged=False
         )
-        await self._discard_unneeded_rows(*blocks)
+        if not failures:  # Otherwise they could not be fetched again, and the command has to be repeated.
+            await self._discard_unneeded_rows(*blocks)
         for failure in failures:
             logger.warning("The repair keeps the stored %s", failure)
         while True:
