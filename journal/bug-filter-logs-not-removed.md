@@ -11,7 +11,7 @@
 | End the result at the head of the creation | A client that only calls `eth_getFilterLogs` would never see a new block |
 | Send those logs again, as geth does, and remove them too | A client that appends and deletes would hold them twice |
 
-**What remains.** A filter does not know what `eth_getLogs` or a second `eth_getFilterLogs` has returned. If such a block is abandoned before the next poll, nothing is removed. geth queues every log and its removal.
+**What remains.** A filter does not know what `eth_getLogs` has returned, nor `eth_getFilterLogs` a second time, after a poll, or with a tag as `fromBlock`. Another tester (a model) showed those three. If such a block is abandoned before the next poll, nothing is removed. geth queues every log and its removal.
 Here the abandoned rows are gone by then, and a filter runs only when it is polled. The manual had recommended that sequence, and now recommends `fromBlock`.
 
 **Tests.** `test_get_filter_logs_counts_as_sent_above_the_head_of_the_creation`, and the expected failure `test_filter_removes_a_log_above_its_start_that_only_get_logs_has_returned`.

@@ -17,6 +17,8 @@ A load of several pages has a connection of its own, one at a time. A view that 
 
 **Cost.** After a repair, a large view is empty until it is loaded again. A chain has one more connection during such a load. The other views now follow the head meanwhile.
 
+**A regression of the first version**, which another tester (a model) found: with a role whose connection limit had been just enough, a view of several pages was never loaded. The load now falls back to the shared connection.
+
 **What remains.** The rows are visible until their `DELETE` commits. `TRUNCATE` is faster, but waits for readers, and shows an empty table to older snapshots.
 
 **Test.** `test_view_does_not_keep_its_rows_during_a_slow_reload_after_a_repair`. Two of its three cases failed before.

@@ -289,6 +289,11 @@ async def test_end_block_of_the_chain_ends_a_watch_and_removes_no_log(
     await apply_config(deployment.store, CONFIG_KEY, config)
     await leader.propose_config(config)
     await leader.commit(ActivateDefinition())
+    if end_block == 110:
+        await leader.reorganize(109, length=1)
+        await clients[0].wait_for_logs(list_logs(leader, 100))
+        clients[0].removed.clear()
+        await leader.commit(SetFinalized(110))
 
     await expect_filter_not_found(clients[0])
 
@@ -398,11 +403,12 @@ async def test_get_filter_logs_hides_no_removal_from_a_filter_without_a_first_bl
 
 
 @mark_known_issue("A filter keeps only the logs from before its start, and those that it has sent")
-async def test_filter_removes_a_log_above_its_start_that_only_get_logs_has_returned(server, leader):
+@pytest.mark.parametrize("method", ["eth_getLogs", "eth_getFilterLogs"])
+async def test_filter_removes_a_log_above_its_start_that_only_get_logs_has_returned(server, leader, method):
     client = await FilterClient.create([server], SWAPS)
     await leader.mine_blocks(1)
     await server.wait_for_status(watermark=111, head_block=111)
-    abandoned_logs = await call_rpc(server, "eth_getLogs", SWAPS)
+    abandoned_logs = await call_rpc(server, method, SWAPS if method == "eth_getLogs" else client.id)
     assert abandoned_logs == list_logs(leader, 111)
     await leader.reorganize(110, length=2)
     await server.wait_for_status(watermark=112, head_block=112)

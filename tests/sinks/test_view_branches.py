@@ -214,6 +214,25 @@ def test_view_does_not_keep_its_rows_during_a_slow_reload_after_a_repair(monitor
     wait_for_blocks("first_view", [30, *range(101, 107)])
 
 
+def test_view_of_several_pages_is_loaded_without_a_spare_connection(monitored, monkeypatch):
+    def add_page(status, body):
+        if status == 200 and (page := json.loads(body))["groups"]:
+            return status, json.dumps(page | {"next_cursor": page["poll_cursor"]}).encode()
+        return status, body
+
+    copy = monitored.copy
+    copy.kill_sinks()
+    copy.run_query("DROP SCHEMA main, chainfill CASCADE")
+    copy.run_query("CREATE ROLE writer LOGIN CONNECTION LIMIT 2; GRANT CREATE ON DATABASE postgres TO writer")
+    monitored.proxy.alter_view_response = add_page
+
+    with monkeypatch.context() as patch:
+        patch.setattr(copy.server, "url", copy.server.url.replace("postgres@", "writer@"))
+        copy.start_sink(monitored.proxy.url, "--connections", "1")
+
+    monitored.wait_for_head()
+
+
 @pytest.mark.xfail(strict=True, reason="Only a running sink can delete rows")
 def test_copy_has_no_abandoned_rows_while_the_sink_is_down(monitored):
     monitored.copy.kill_sinks()

@@ -127,13 +127,15 @@ class ConfigSteps:
             self._edit_times[node, notation] = time.time()
             self.files[node] = notation, self._edit_times[node, notation]
 
-    async def start_node(self, node, is_new_directory=False, replaces_secret=False):
+    async def start_node(self, node, is_new_directory=False, replaces_secret=False, **options):
         notation, file_time = self.files[node]
         chains = parse_notation(notation).chains
         await ensure_store_id(self.store)
         await publish_file(
             self.store,
-            StartingNode([node], self.secret, chains, file_time, is_new_directory, replaces_secret),
+            StartingNode(
+                [node], self.secret, chains, file_time, is_new_directory, replaces_secret, **options
+            ),
         )
 
     async def _write_earlier_format(self):

@@ -4,6 +4,8 @@ Each case is a list of steps, and the config that node x then uses. Its warning 
 file is another one. A step without a node is on x.
 """
 
+import math
+
 import pytest
 
 from chainfill.supervisor.config_warning import ConfigComparison
@@ -242,3 +244,14 @@ async def test_node_uses_its_own_websocket_url_beside_a_shared_url(config_steps)
 
     chains = (await config_steps.open_active_config()).config.chains
     check_expected(chains == parse_notation("a~x").chains, "it uses the websocket_url of node y")
+
+
+@pytest.mark.parametrize(("abi_time", "expected"), [(1.0, "A:Pong"), (2.0, "A"), (math.inf, "A")])
+async def test_abi_from_before_the_apply_does_not_revert_it(config_steps, abi_time, expected):
+    """The time of the config file never changes. With an equal ABI time, a variable has changed."""
+    await config_steps.run_steps("start: A; apply: A:Pong")
+    for notation, time in (("A:Pong", 2.0), ("A", abi_time)):
+        config_steps.files["x"] = notation, config_steps.files["x"][1]
+        await config_steps.start_node("x", abi_times={"token.json": time})
+
+    assert (await config_steps.open_active_config()).config.chains == parse_notation(expected).chains

@@ -50,6 +50,8 @@ class NodeStart(Struct, frozen=True):
     """`StoredConfig.applied_time` at the start."""
     file_time: float = 0.0
     """The Unix time of the file's last modification. Earlier releases recorded none."""
+    abi_times: dict[str, float] = {}
+    """The same for its ABIs, by path."""
 
 
 def summarize_file(
@@ -162,17 +164,25 @@ def _hash_urls(chain: ChainConfig | FileChain) -> set[bytes]:
 
 
 def can_fast_forward(
-    stored: StoredConfig, previous: NodeStart, store_id: bytes, is_new_directory: bool, file_time: float
+    stored: StoredConfig,
+    previous: NodeStart,
+    store_id: bytes,
+    is_new_directory: bool,
+    file_time: float,
+    abi_times: Mapping[str, float],
 ) -> bool:
     """Tell whether a file that was last modified at `file_time` is an edit of `stored`.
 
     An applied config may equal the file of the `previous` start and still be newer than the current file:
     that file may have come with a replacement machine, a restore or an upgrade, or an `apply` has undone it.
-    A file from before the `apply` may also have replaced a later one.
+    A file or an ABI from before the `apply` may also have replaced a later one.
     """
     if stored.is_applied and (is_new_directory or previous.store_id != store_id):
         return False
     may_be_outdated = stored.applied_time != previous.applied_time or file_time < previous.file_time
+    may_be_outdated |= any(
+        time < min(previous.abi_times.get(path, 0.0), stored.applied_time) for path, time in abi_times.items()
+    )
     if stored.applied_time and may_be_outdated and file_time <= stored.applied_time:
         return False
     in_use = build_node_chains(stored, previous.chains)

@@ -64,6 +64,8 @@ class StartingNode:
     replaces_secret: bool = False
     has_generated_secret: bool = False
     """`run` or `cluster` found no file `secret`."""
+    abi_times: dict[str, float] = dataclasses.field(default_factory=dict)
+    """Like `file_time`, by path."""
 
 
 async def publish_file(store: MetadataStore, node: StartingNode) -> None:
@@ -112,7 +114,9 @@ async def _try_publish_file(store: MetadataStore, node: StartingNode) -> bool:
     if (
         previous is not None
         and previous.chains != file
-        and can_fast_forward(stored, previous, store_id, node.is_new_directory, node.file_time)
+        and can_fast_forward(
+            stored, previous, store_id, node.is_new_directory, node.file_time, node.abi_times
+        )
     ):
         old_chains, stored = stored.chains, fast_forward_config(stored, previous.chains, node.chains, file)
         if changes := "; ".join(describe_changes(old_chains, stored.chains)):
@@ -123,7 +127,9 @@ async def _try_publish_file(store: MetadataStore, node: StartingNode) -> bool:
     file = discard_unstored_ids(file, stored, previous.chains if previous else {})
 
     upgrade_conditions, upgrade_puts = await _plan_format_upgrade(store)
-    start = NodeStart(file, upgrade_puts.get(STORE_ID_KEY, store_id), stored.applied_time, node.file_time)
+    start = NodeStart(
+        file, upgrade_puts.get(STORE_ID_KEY, store_id), stored.applied_time, node.file_time, node.abi_times
+    )
     items |= upgrade_conditions
     puts = upgrade_puts | {NODE_START_PREFIX + name: encrypt_value(key, start) for name in node.names}
     if stored != current:

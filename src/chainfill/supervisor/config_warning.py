@@ -28,6 +28,11 @@ logger = logging.getLogger(__name__)
 FILE_POLL_SECONDS = 1.0
 
 
+def read_abi_times(config_path: Path) -> dict[Path, float]:
+    abi_paths = list_abi_paths(config_path) if config_path.is_file() else []
+    return {path: get_modification_time(path) for path in abi_paths}
+
+
 class ConfigComparison:
     def __init__(
         self, node: str, secret: str, config_path: Path, data_directory: Path, chains: dict[str, ChainConfig]
@@ -75,8 +80,7 @@ class ConfigComparison:
 
     def _read_file_times(self) -> dict[Path, float]:
         times = {self._config_path: get_modification_time(self._config_path)}
-        abi_paths = list_abi_paths(self._config_path) if self._config_path.is_file() else []
-        return times | {path: get_modification_time(path) for path in abi_paths}
+        return times | read_abi_times(self._config_path)
 
     def _describe_difference(self, in_use: dict[str, ChainConfig]) -> str:
         path = self._config_path

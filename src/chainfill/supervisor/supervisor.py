@@ -139,7 +139,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         from chainfill.metastore.connect import create_metadata_store
         from chainfill.supervisor.certificates import write_certificates
         from chainfill.supervisor.config_publishing import StartingNode
-        from chainfill.supervisor.config_warning import report_config_differences
+        from chainfill.supervisor.config_warning import read_abi_times, report_config_differences
 
         if uses_etcd:
             from chainfill.supervisor.store_servers import create_etcd_members, create_garage_nodes
@@ -185,6 +185,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             is_new_directory=new_marker.exists(),
             replaces_secret=options.replaces_secret,
             has_generated_secret=deployment.is_self_contained and not has_secret_file,
+            abi_times={str(path): value for path, value in read_abi_times(options.config_path).items()},
         )
         await _join_cluster(deployment, store, node, new_marker, empty_store_reason)
         record_metadata(plans[0].directory)

@@ -289,10 +289,10 @@ class LogWatch:
         return min(covered_block, _get_end_block(snapshot.definition))
 
     def _check_end_block(self, snapshot: Snapshot) -> None:
-        """End a watch that has passed the chain's `end_block`, unless a pending config raises that."""
+        """End a watch past the chain's `end_block`, once no reorg or pending config can change its logs."""
         pending = self._chain.reader.replica.state.pending_query_definition
         end_block = max(map(_get_end_block, filter(None, (snapshot.definition, pending))))
-        if end_block < self._follower.next_block <= self._to_block:
+        if snapshot.finalized_block == end_block < self._follower.next_block <= self._to_block:
             raise FilterNotFoundError(f"The chain is indexed only through its end_block, {end_block}.")
 
     async def _find_last_unchanged_block(self, snapshot: Snapshot, ancestor_block: int) -> int | None:

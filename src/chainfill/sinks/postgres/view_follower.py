@@ -15,7 +15,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import NoReturn
 
@@ -237,13 +237,17 @@ class ViewFollower:
         while not self._load_lock.acquire(timeout=RETRY_SECONDS):
             if self._update.branch_epoch != branch_epoch:
                 raise _OtherBranchError
-        try:
-            with open_connection(self._dsn) as connection, detect_lost_connection(connection):
+        with ExitStack() as stack:
+            stack.callback(self._load_lock.release)
+            try:
+                connection = stack.enter_context(open_connection(self._dsn))
+            except psycopg.OperationalError:  # The role or the server may have no connection to spare.
+                table, stored = stack.enter_context(self._open_table(name))
+            else:
+                stack.enter_context(detect_lost_connection(connection))
                 table = ViewTable(connection, self._client.chain, name)
-                with table.open_transaction() as stored:
-                    yield table, stored
-        finally:
-            self._load_lock.release()
+                stored = stack.enter_context(table.open_transaction())
+            yield table, stored
 
     def _apply_update(self, name: str, update: ChainUpdate) -> None:
         if name not in update.views:
