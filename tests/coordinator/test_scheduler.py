@@ -355,3 +355,19 @@ def test_high_rate_is_expected_only_of_many_workers_on_a_long_chain(
     assert not sizer.expects_high_rate
     sizer.observe_load(BackfillLoad(has_rate_limit, False, worker_count, 0, block_count), 0)
     assert sizer.expects_high_rate is is_expected
+
+
+def test_active_config_gets_two_tasks_beside_a_pending_one_and_only_its_calls_do_not_yield():
+    state, scheduler = create_scheduler()
+    assert not scheduler.needs_active_task()
+    state.apply(2, [ReportHead(1000, 1000, 1), ProposeDefinition(PENDING_DEFINITION)])
+    limits, tasks = ProviderLimits(range_cap=4), []
+    scheduler.sizer.choose_end = lambda _measurements, _definition, first_block, _last_block: first_block + 99
+
+    while scheduler.needs_active_task():
+        tasks.append(scheduler.lease_task(limits, 1 << 30, is_active_only=True))
+
+    assert [(task.definition_version, task.is_for_pending_config) for task in tasks] == [
+        (DEFINITION.version, False)
+    ] * 2
+    assert scheduler.is_behind_active_config(PENDING_DEFINITION)

@@ -3,6 +3,7 @@ import pytest
 from chainfill.coordinator.scheduling import task_sizer
 from chainfill.coordinator.scheduling.task_sizer import BackfillLoad, Measurements, TaskSizer
 from chainfill.protocol import TaskStatus
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 
 @pytest.mark.parametrize(
@@ -31,3 +32,13 @@ def test_measurements_of_a_long_chain_are_bounded_and_stay_local(monkeypatch):
     assert len(measurements._statuses) <= 64
     assert abs(measurements.find_nearest(300_000_000).next_block - 300_000_000) < 2 * 700_000_000 / 64
     assert measurements.estimate_calls(1000) == 500
+
+
+@mark_known_issue("No signal tells saturated cores from a slow provider: journal/work-follows-demand.md")
+def test_tasks_stop_growing_while_hundreds_of_them_make_few_calls_and_the_watermark_stands():
+    sizer, call_count = TaskSizer(), 0
+    for seconds in range(30):
+        call_count += 1_000
+        sizer.observe_load(BackfillLoad(False, False, 200, 300, 40_000_000, call_count), seconds)
+
+    check_expected(not sizer.ignores_slow_start, "300 tasks with 3 calls a second each earn further ones")
