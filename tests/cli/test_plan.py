@@ -111,6 +111,7 @@ def test_proofs_add_a_query_for_each_block_of_an_unknown_chain(simulator, tmp_pa
     forecast = run_plan(simulator, tmp_path, chain_id='required_assurance = "proven"\nchain_id')
     queries = forecast.backfill_calls["eth_getLogs"]
     assert forecast.last_block < queries.low < queries.high < 1.5 * forecast.last_block
+    assert queries.high > 1.4 * forecast.last_block
 
 
 def test_missing_timestamps_and_proofs_add_headers(simulator, tmp_path):

@@ -46,6 +46,8 @@ RANGE_CAP_OVERHEAD = Estimate(1.0, 1.35, 2.2)
 SPARSE_RANGE_OVERHEAD = Estimate(1.05, 1.7, 3.0)
 RECHECK_OVERHEAD = Estimate(1.0, 1.1, 1.5)
 HEADERS_PER_QUERY = Estimate(0.01, 0.05, 0.25)
+QUERIES_PER_PROVEN_BLOCK = Estimate(1, 1, 1.24)
+"""By hash. The margin is measured, see journal/bug-plan-omits-queries-by-hash.md."""
 WINDOWS_PER_BLOCK = Estimate(1 / 100, 1 / 25, 1 / 4)
 """A backfill from receipts reads 4 to 100 blocks at a time."""
 FIXED_CALLS = {LOGS: Estimate(15, 120, 500), HEADERS: Estimate(15, 70, 500), CHAIN_ID: Estimate(2, 9, 30)}
@@ -253,7 +255,7 @@ def _estimate_system_log_queries(definition: ChainDefinition, survey: Survey, hi
     queries = select_maximum(WINDOWS_PER_BLOCK * block_count, history.estimate_queries(has_overhead=True))
     if is_known_chain(chain_id) and not get_known_profile(chain_id).has_logs_outside_root:
         return queries
-    return queries + ONE * (block_count * history.count_address_lists())
+    return queries + QUERIES_PER_PROVEN_BLOCK * (block_count * history.count_address_lists())
 
 
 def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
