@@ -22,5 +22,6 @@ beside idle workers. With 128 blocks of state, results were lost for good.
 The history is not hedged, since its state is not about to be pruned. There a worker is left after an error, or after 120 s of silence.
 
 **Checked.** In the tester's script with lost packets, 0.3 s blocks and 128 blocks of state, no sample of the 70 s trailed by more than 2 blocks.
+With 0.9 s of delay, HTTP 403 or no connection, none trailed by more than one block of 1 s.
 
 **Tests.** `tests/coordinator/test_call_hedge.py`.

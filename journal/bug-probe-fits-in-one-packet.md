@@ -10,4 +10,6 @@ Sending the chain's real query was the other option. Its cost differs by provide
 
 **Cost.** 2 KiB for each probe, which are made only while a head is stale.
 
+**Checked.** In the tester's script the watermark trailed by 5 blocks after 5 s, and by at most one from the 10th second on.
+
 **Test.** `tests/coordinator/test_probe_size.py`.
