@@ -14,7 +14,7 @@ No time counts without a worker, or while no endpoint is healthy.
 That fix left a case: the finished endpoint has no task, so it stays healthy, and every failure hits the other one. After 30 s, 86,000 blocks counted as rechecked without it.
 
 **Fix.** A failure counts against an endpoint only once a later call of the same nodes has been answered by any endpoint. The nodes of a recheck that is stuck for 5 s get the probe that suspect nodes already had: one call to each endpoint.
-If none answers for 10 s, the 20 s start again. The protocol is unchanged.
+If none answers for 10 s beyond the hedge delay of the fastest other endpoint, the 20 s start again. The protocol is unchanged.
 
 | Option | Why not |
 |---|---|

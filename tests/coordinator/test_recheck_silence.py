@@ -6,6 +6,7 @@ import math
 import pytest
 
 from chainfill.coordinator.maintenance.verification.passes import SILENCE_SECONDS
+from chainfill.rpc.endpoints.permits import EndpointLimits
 from tests.coordinator.test_verification_planner import DEAD, FAST, LAST_BLOCK, World
 
 STORAGE_ERROR = "object a: no storage node answers"
@@ -99,3 +100,11 @@ def test_blocks_of_an_unreadable_segment_stay_awaited(world):
     world.advance_task = advance_task
     world.run_for(400)
     assert world.rechecked_block < 50_000
+
+
+def test_dead_endpoint_is_silent_beside_one_that_answers_each_probe_after_8_seconds(world):
+    world.speeds, world.limits = [FAST, DEAD], [EndpointLimits(hedge_delay=12), EndpointLimits()]
+    start_time = world.now
+    world.get_response_age = lambda node: (world.now - start_time) % 13
+    world.run_for(SILENCE_SECONDS + 5)
+    assert world.rechecked_block == LAST_BLOCK

@@ -164,12 +164,13 @@ class Pass:
             self._has_endpoint_failed |= self.is_unavailable or not is_healthy
             self._failed_seconds += seconds * self._has_endpoint_failed
 
-    def decide_silence(self, response_age: float | None) -> None:
+    def decide_silence(self, response_age: float | None, latency: float) -> None:
         """`response_age` is the seconds since any endpoint has answered its nodes. None if it has no node.
 
         A failure counts against the endpoint only once a later call of those nodes has got a response.
+        Such a call may take `latency` seconds.
         """
-        if response_age is not None and min(response_age, self._stuck_seconds) > UNANSWERED_SECONDS:
+        if response_age is not None and min(response_age, self._stuck_seconds) > UNANSWERED_SECONDS + latency:
             self.record_internal_failure(0, MAX_BLOCK)
             # Deferred blocks would get no attempt in the `SILENCE_SECONDS` after the outage.
             self.deferred, self._deferral_count, self.outage_age = BlockSet(), 0, 0.0

@@ -208,7 +208,9 @@ class VerificationPlanner:
             # The failures of an outage of the workers leave an endpoint unhealthy for a while.
             is_healthy = status.is_healthy or load.get_failure_age(item.endpoint_index) > item.outage_age
             item.record_elapsed_time(seconds, counts_silence, is_healthy)
-            item.decide_silence(min(map(load.get_response_age, self._list_stuck_nodes(item)), default=None))
+            response_age = min(map(load.get_response_age, self._list_stuck_nodes(item)), default=None)
+            delays = (other.limits.hedge_delay for other in load.endpoints if other is not status)
+            item.decide_silence(response_age, min(delays, default=0.0))
         for item in self.rechecks if len(self.rechecks) > 1 and self._state.definitions else ():
             last_block = max(map(self.get_last_block, self._state.definitions))
             item.record_served_block(self._find_served_block(item, last_block), last_block, now)
