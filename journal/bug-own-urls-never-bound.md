@@ -12,6 +12,8 @@
 | Ids that are a hash of the stored list and the index, so that the editor arrives at the same ones | It misses a new node, whose old entries the editor does not renumber, and ids would recur |
 | The editor rewrites the other nodes' records | A transaction of etcd has at most 128 operations |
 
+Another tester (a model) showed a side effect with shared URLs: a provider from a refused edit took the place of one that was stored later. So a URL is bound late only if its list has no stored URL.
+
 A node to which an earlier release has given such ids keeps them until its list is edited.
 
 **Tests.** Four sequences in `test_config_starts.py`, from `start y: y1; start: x1 x2` on.

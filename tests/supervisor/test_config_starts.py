@@ -175,6 +175,8 @@ OTHER_CASES = [
     ("start: a/1; start y: a/1; start: a/2; start y: a/2; start y: a/3; start: a/1", "a/3"),
     ("start y: a1 a2; start: a2 x1", "a1 a2"),
     ("start y: y1; start: x1 x2", "y1"),
+    ("start y: a; start: a x1 x2; start y: a y1 y2; start: a x1 x2; start: a x1 x2", "a y1 y2"),
+    ("start y: a; start: a x1; start y: a y1; start: a x1; start: a x2", "a x2"),
     ("start y: y1; start: x1 x2; start y: y1 y2; start: x1 x2", "x1 x2"),
     ("start y: y1; start: x1 x2; start: x1 x2; start y: y2 y3; start: x1 x2; start: B x1 x2", "B x1 x2"),
     ("start y: y1; start: x1; start y: B y1; start: B x1 x2; start y: B y1 y2; start: B x1 x2", "B x1 x2"),

@@ -76,7 +76,8 @@ def bind_endpoints(
 
     1. That of the stored endpoint with the same URL and headers.
     2. The one that it had in `previous`. If that endpoint was removed, only while the list is unedited.
-    3. That of the stored endpoint at its index, if both lists have the same length.
+    3. That of the stored endpoint at its index, if both lists have the same length. Not for an unbound URL
+       beside a stored one: the nodes then share their URLs, so it is another provider's, from a refused edit.
     4. A new one.
     """
     digests = list(map(hash_identity, endpoints))
@@ -85,12 +86,14 @@ def bind_endpoints(
     if previous is not None:
         previous_ids = dict(zip(map(hash_identity, previous.endpoints), previous.endpoint_ids, strict=False))
     is_edited = list(previous_ids) != digests
+    index_ids = dict(zip(digests, stored, strict=True)) if len(digests) == len(stored) else {}
+    if not is_edited and not stored_ids.keys().isdisjoint(digests):
+        index_ids = {digest: item for digest, item in index_ids.items() if previous_ids[digest] != UNBOUND_ID}
     previous_ids = {
         digest: item
         for digest, item in previous_ids.items()
         if item in stored or not (is_edited or item == UNBOUND_ID)
     }
-    index_ids = dict(zip(digests, stored, strict=True)) if len(digests) == len(stored) else {}
     bound: dict[bytes, int] = {}
     for candidates in (stored_ids, previous_ids, index_ids):
         for digest, endpoint_id in candidates.items():
