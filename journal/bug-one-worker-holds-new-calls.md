@@ -18,6 +18,7 @@ beside idle workers. With 128 blocks of state, results were lost for good.
 | Hedge only with spare rate | The first version. Beside a backfill that takes the whole rate, the bug remained |
 
 **Cost.** A provider that becomes slower than 2 s gets the calls of one step twice. The delay then rises to twice the worker's wait, up to 16 s, and halves with each fast step. A bad node delays one step by 2 s each minute.
+Behind a provider with 1.2 s of latency, a minute at the head took 593 requests, 13 of them the leader's, against 606 before, with the same lag (one run each).
 
 The history is not hedged, since its state is not about to be pruned. There a worker is left after an error, or after 120 s of silence.
 
