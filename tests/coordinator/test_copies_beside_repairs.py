@@ -4,6 +4,7 @@ from itertools import count
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
@@ -105,3 +106,13 @@ def test_source_that_no_config_can_copy_is_pruned_beside_a_backfill():
     state.apply(state.sequence + 1, [ProposeDefinition(build_definition("Other", "Added"))])
 
     assert find_unused_fingerprints(state) and not find_awaited_origins(state)
+
+
+def test_blocks_above_the_end_block_do_not_wait_for_a_copy():
+    state = create_scheduler(is_origin_removed=True)._state
+    activate_definition(state, replace(NARROW, end_block=9, version="lowered"))
+    assert find_awaited_origins(state)
+
+    state.apply(state.sequence + 1, [AddRecord(build_record("copy", EVENTS, 0, 9, 0b1, NARROW))])
+
+    assert not find_awaited_origins(state)

@@ -4,7 +4,8 @@ from collections.abc import Iterable
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import RecordKind, SetUncheckedBlocks
-from chainfill.model.config.model import MAX_BLOCK, Source
+from chainfill.metastore.needed_blocks import get_needed_range
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.config.parts import find_copy_origins
 
 
@@ -26,18 +27,25 @@ def find_awaited_origins(state: ChainState) -> set[str]:
     rules, coverage = state.match_rules, state.coverage
     stored_rules = [rules[key] for key in sorted(find_stored_fingerprints(state) & rules.keys())]
 
-    def is_origin(key: str, source: Source) -> bool:
+    def is_origin(key: str, definition: ChainDefinition, source: Source) -> bool:
         """The leader prefers the origins that had most blocks when it chose them, so any may come first."""
-        ranges = ((kind, blocks) for kind in RecordKind for blocks in coverage.get_blocks(kind, key))
-        if not any(coverage.list_missing_blocks(kind, source, *blocks) for kind, blocks in ranges):
+        if not any(
+            coverage.list_missing_blocks(kind, source, *blocks)
+            for kind in RecordKind
+            for blocks in coverage.get_blocks(kind, key).list_overlaps(
+                *get_needed_range(kind, definition, source)
+            )
+        ):
             return False
         rule = rules[source.fingerprint]
         candidates = [rules[key], *(item for item in stored_rules if item not in (rule, rules[key]))]
         return rules[key] in find_copy_origins(rule, candidates, rules.values())
 
-    sources = [source for item in state.definitions for source in item.sources if source.fingerprint in rules]
+    uses = [
+        (item, source) for item in state.definitions for source in item.sources if source.fingerprint in rules
+    ]
     keys = find_unused_fingerprints(state) & rules.keys()
-    return {key for key in keys if any(is_origin(key, source) for source in sources)}
+    return {key for key in keys if any(is_origin(key, *use) for use in uses)}
 
 
 def find_dependent_fingerprints(state: ChainState, fingerprints: Iterable[str]) -> set[str]:
