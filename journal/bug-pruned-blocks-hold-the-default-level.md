@@ -21,6 +21,6 @@ The search's finding is kept from the pool, where nothing would ever test it aga
 **Cost.** A config that names `"rechecked"` is waived as well, since the store does not tell it from the default. No block becomes readable that was not before.
 
 **A source that returned later** stalled in the same way, as an independent tester (a model) showed: it had been removed before the level rose, so it got no mark.
-The search and the waiver now also apply to a returning source that one of the last 16 configs served under `"fetched"`. A waiver at the level's rise would have missed a provider that prunes afterwards.
+The search and the waiver now also apply to a returning source that one of the last 16 configs served under `"fetched"`, or to a narrower copy of one, which my first version missed. A waiver at the level's rise would have missed a provider that prunes afterwards.
 
 **Test.** `tests/end_to_end/test_default_level_after_pruning.py`. It has a provider that refuses pruned blocks, and one that answers `[]`.

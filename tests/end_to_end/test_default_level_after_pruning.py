@@ -35,7 +35,8 @@ def test_default_level_takes_effect_although_unchecked_blocks_are_pruned(testbed
     )
 
 
-def test_source_that_was_removed_under_fetched_returns_although_its_blocks_are_pruned(testbed):
+@pytest.mark.parametrize("start_block", [0, 500])
+def test_source_that_was_removed_under_fetched_returns_although_its_blocks_are_pruned(testbed, start_block):
     chain = start_chain(testbed, TOKEN, ORACLE)
     default_config = re.sub(r"required_assurance = .*\n", "", chain.format_config("main"))
     fetched_options = '[chains.main]\nrequired_assurance = "fetched"\nrecheck = false\n'
@@ -43,12 +44,15 @@ def test_source_that_was_removed_under_fetched_returns_although_its_blocks_are_p
     token, oracle = format_source("Token", TOKEN, "main"), format_source("Oracle", ORACLE, "main")
     indexer = testbed.start_indexer(testbed.write_config(fetched_config + token + oracle))
     indexer.wait_for_watermark(HEAD_BLOCK)
-    events = indexer.api.list_events(to_block=2_000)
+    events = indexer.api.list_events(from_block=start_block, to_block=2_000)
     apply_config(testbed, indexer, default_config + token, "--wait")
     previous_version = indexer.api.get_status()["config_version"]
     prune_history(chain, 1_000)
 
+    oracle = (
+        oracle.replace("addresses =", f"start_block = {start_block}, addresses =") if start_block else oracle
+    )
     apply_config(testbed, indexer, default_config + token + oracle)
 
     indexer.wait_for_status(lambda status: status["config_version"] != previous_version, "the activation")
-    assert indexer.api.list_events(to_block=2_000) == events
+    assert indexer.api.list_events(from_block=start_block, to_block=2_000) == events

@@ -102,8 +102,16 @@ def list_returning_sources(state: ChainState, definition: ChainDefinition) -> li
         for item in state.previous_definitions.values()
         if item.required_level < AssuranceLevel.RECHECKED
         for part in item.parts.sources
-    }
-    return [source for source in added if source.fingerprint in served_fingerprints]
+    } - active_fingerprints
+
+    def list_stored_fingerprints(source: Source) -> list[str]:
+        """A source that returns narrower is a copy."""
+        origin = state.copy_origins.get(source.fingerprint)
+        return [source.fingerprint, *(origin.fingerprints if origin else ())]
+
+    return [
+        source for source in added if not served_fingerprints.isdisjoint(list_stored_fingerprints(source))
+    ]
 
 
 def list_waivers(state: ChainState, history_start: int) -> list[SetAssurance]:
