@@ -11,6 +11,9 @@
 | Never discard a page | Rejected. Under a rate limit, its whole range would be refused until the last of its headers has arrived |
 | Probe the page's first block | Rejected. That may be block 0, which pruning spares, or a block that no row has |
 
-**Cost.** If the page is really lost and the provider has only its later headers, its whole range is refused, and no longer only the pruned part.
+**My first version was a regression**, as another tester (a model) showed. It fetched nothing before that header, so a page that was really lost refused all of its blocks on a provider that had 97% of them, and every backup failed.
+After 5 s the later headers are now fetched from the top down. Queries read them from the recent timestamps, without the page. A backup lists a page whose repair was already pending, and exits with 3.
+
+**Cost.** Those timestamps stay in the metadata store, and the request stays open, until the page returns or an archive endpoint is added.
 
 **Test.** `test_lost_page_is_discarded_only_once_an_endpoint_has_served_its_first_header` in `tests/coordinator/test_timestamp_pages.py`.

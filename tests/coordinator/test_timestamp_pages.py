@@ -130,27 +130,32 @@ async def test_lost_page_is_discarded_only_once_an_endpoint_has_served_its_first
     leader.stored.commit(SetObjectNamespace("test-1.0123456789ab", 0.0))
     await leader.complete_pages()
     key, is_archive_added = leader.stored.state.timestamps.pages[0].blob.key, asyncio.Event()
-    get_headers, requested_blocks = leader.get_finalized_headers, []
+    get_headers = leader.get_finalized_headers
+    monkeypatch.setattr(driver, "FIRST_HEADER_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(driver, "REPAIR_STEP_HEADER_COUNT", 1)
 
     async def get_first_header(numbers, *arguments):
-        requested_blocks.extend(numbers)
-        await (is_archive_added if numbers == RARE_BLOCKS[:1] else asyncio.Event()).wait()
+        if RARE_BLOCKS[0] in numbers:
+            await is_archive_added.wait()
         return await get_headers(numbers, *arguments)
 
-    async def has_requested_header():
-        return bool(requested_blocks)
+    async def has_later_timestamp():
+        return RARE_BLOCKS[1] in leader.stored.state.timestamps.recent.blocks
 
     async def is_discarded():
         await leader.driver.discard_lost_page(key)
         return not leader.driver._find_pages(key)
 
     leader.get_finalized_headers = get_first_header
-    replacement = asyncio.create_task(leader.driver._replace_page(key))
-    await wait_until_async(has_requested_header, "the request for a header")
-    assert not await is_discarded()
-    is_archive_added.set()
-    await wait_until_async(is_discarded, "the removal of the page")
-    replacement.cancel()
+    async with asyncio.TaskGroup() as leader.driver._tasks:
+        loops = leader.driver._fetcher.run(), leader.driver._replace_page(key)
+        tasks = list(map(leader.driver._tasks.create_task, loops))
+        await wait_until_async(has_later_timestamp, "a timestamp above the pruned block")
+        assert not await is_discarded()
+        is_archive_added.set()
+        await wait_until_async(is_discarded, "the removal of the page")
+        for task in tasks:
+            task.cancel()
 
 
 async def lose_record(leader):

@@ -65,8 +65,8 @@ def back_up_metadata(
         for key in sorted(missing_keys):
             print(f"  {key} ({descriptions[key]})")
         print(
-            "No repair replaces them. If they are lost for good, `chainfill prune` removed sources, raise "
-            "end_block above the others, and add an archive endpoint for fields and call results."
+            "No repair has replaced them. If they are lost, `chainfill prune` removed sources, raise "
+            "end_block above the others, and add an archive endpoint for timestamps, fields and calls."
         )
         raise typer.Exit(UNREPAIRABLE_SEGMENTS_EXIT_CODE)
 

@@ -13,6 +13,7 @@ from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.manifest import DerivedPage, ObjectBlob
 from chainfill.metastore.needed_blocks import find_last_needed_block
 from chainfill.metastore.object_keys import create_namespace, get_pin_prefix
+from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.storage_nodes import StorageNode, register_storage_node
 from chainfill.settings import ObjectStoreLocation
@@ -55,7 +56,7 @@ async def list_blobs(backup: Backup) -> dict[str, list[ObjectBlob]]:
 
 
 async def describe_unrepairable_objects(backup: Backup) -> dict[str, str]:
-    """Describe, by key, the objects that no config needs, and the pages that are known to be lost."""
+    """Describe, by key, the objects that no config needs, and the pages that were known to be damaged."""
     descriptions: dict[str, str] = {}
     needed_keys: set[str] = set()
     for chain_key, state in (await _load_states(backup)).items():
@@ -70,6 +71,14 @@ async def describe_unrepairable_objects(backup: Backup) -> dict[str, str]:
         for page, blob in _iterate_absent_pages(state):
             blocks = f"blocks {page.first_block:,} to {page.last_block:,}"
             descriptions[blob.key] = f"{name}, transaction fields or call results of {blocks}"
+        for item in state.timestamps.pages:
+            # Its repair ends only once an endpoint has served its first header.
+            if (
+                isinstance(item.blob, ObjectBlob)
+                and RepairRequest(chain_key, item.blob.key).key in backup.items
+            ):
+                blocks = f"blocks {item.first_block:,} to {item.last_block:,}"
+                descriptions[item.blob.key] = f"{name}, timestamps of {blocks}"
     return {key: blocks for key, blocks in descriptions.items() if key not in needed_keys}
 
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
-from itertools import count
+from itertools import count, pairwise
 from operator import attrgetter
 
 import numpy as np
@@ -56,6 +56,8 @@ MAX_REPLACED_ROW_COUNT = 1 << 22
 """A damaged page of several cells is discarded if they have more rows, as after a dense source was added."""
 MAX_RECENT_COUNT = 2 * PAGE_BLOCK_COUNT
 REPAIR_STEP_HEADER_COUNT = 256
+FIRST_HEADER_TIMEOUT_SECONDS = 5.0
+"""Then the first header of a damaged page may be pruned, and its later ones are fetched meanwhile."""
 CONCURRENT_REPAIR_READS = 4
 
 
@@ -363,8 +365,7 @@ class TimestampDriver:
             async with self._replacement_lock, self._guard_reads():
                 page_range = align_to_cells(pages[0].first_block, pages[0].last_block)
                 records = list_untimed_records(self._state, *page_range)
-                row_count = sum(record.row_count for record in records)
-                if is_wide(page_range) and row_count > MAX_REPLACED_ROW_COUNT:
+                if _exceeds_replacement(records, page_range):
                     await asyncio.shield(self._tasks.create_task(self.discard_lost_page(object_key)))
                     continue
                 blocks = await self._list_needed_blocks(records, page_range)
@@ -377,14 +378,38 @@ class TimestampDriver:
     async def _fetch_first_header(self, page: TimestampPage) -> None:
         """Return once an endpoint has served the lowest header of `page` that a config needs."""
         page_range = align_to_cells(page.first_block, page.last_block)
-        records = sorted(list_untimed_records(self._state, *page_range), key=attrgetter("first_block"))
-        first_block = MAX_BLOCK
+        records, first_block = self._list_needed_records(page_range), MAX_BLOCK
         for record in records:
-            if record.first_block < first_block and find_last_needed_block(self._state, record) is not None:
+            if record.first_block < first_block:
                 blocks = await self._list_needed_blocks([record], page_range)
                 first_block = int(blocks[blocks > 0].min(initial=first_block))  # Pruning spares block 0.
-        if first_block < MAX_BLOCK:
+        if first_block == MAX_BLOCK:
+            return
+        later_fetch = self._tasks.create_task(self._fetch_later_headers(records, page_range))
+        try:
             await self._fetcher.fetch_headers([first_block], is_urgent=False)
+        finally:
+            later_fetch.cancel()
+
+    async def _fetch_later_headers(self, records: list[ManifestEntry], page_range: BlockRange) -> None:
+        """Fetch them from the top down. Queries read the recent timestamps without the page."""
+        await asyncio.sleep(FIRST_HEADER_TIMEOUT_SECONDS)
+        while not _exceeds_replacement(records, page_range):
+            async with self._guard_reads():
+                needed_blocks = await self._list_needed_blocks(records, page_range)
+                blocks = np.setdiff1d(needed_blocks, self._state.timestamps.recent.blocks)[::-1].tolist()
+                # A page that is pruned whole then costs one more waiting call.
+                for start, stop in pairwise(
+                    [0, *range(1, len(blocks), REPAIR_STEP_HEADER_COUNT), len(blocks)]
+                ):
+                    await self._fetcher.fetch_headers(blocks[start:stop], is_urgent=False)
+                return
+            records = self._list_needed_records(page_range)
+
+    def _list_needed_records(self, page_range: BlockRange) -> list[ManifestEntry]:
+        """Return those without timestamps that a config needs, by first block."""
+        records = sorted(list_untimed_records(self._state, *page_range), key=attrgetter("first_block"))
+        return [record for record in records if find_last_needed_block(self._state, record) is not None]
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
         """For an operator's repair, compare the stored timestamps of the range with their headers."""
@@ -414,3 +439,7 @@ class TimestampDriver:
                         return True
                 first_block = end_block + 1
         return False
+
+
+def _exceeds_replacement(records: list[ManifestEntry], page_range: BlockRange) -> bool:
+    return is_wide(page_range) and sum(record.row_count for record in records) > MAX_REPLACED_ROW_COUNT
