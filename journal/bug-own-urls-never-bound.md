@@ -22,7 +22,8 @@ A node to which an earlier release has given such ids keeps them until its list 
 
 The same tester changed each node's URL and rolled that back, last node first. The first node's old URL stayed among the removed ones, since only a fast-forward took one out, and another node had made it. So that node used the other's URL for good.
 
-A start now takes its file's URLs out of the removed ones if the file has the stored definition, and the node's previous file had a URL for each stored endpoint, and no removed one. Otherwise a node that had missed a rotation could return to a revoked key.
-The first version did not compare the endpoints. Another tester (a model) restarted a node that had missed both the addition and the replacement of a provider, which brought that provider back on all nodes.
+A start now takes its file's URLs out of the removed ones if the file has the stored definition, and the node's previous file had a URL of its own, neither stored nor removed, for each stored endpoint. Otherwise a node that had missed a rotation could return to a revoked key.
+The first two versions asked for less. Against each, another tester (a model) restarted a node with shared URLs that had missed both the addition and the removal of a provider, which brought that provider back on all nodes.
+So a node that shares some of its URLs still needs a fast-forward to return to a removed one.
 
 **Left open:** an own `websocket_url` beside a shared `url` is ignored. If it counted, the other nodes would keep a shared one that an edit has replaced, because removed URLs are recorded by `url` and headers only.

@@ -169,6 +169,7 @@ OTHER_CASES = [
     ("start y: y1; start: x1; start y: y2; start: x2; start y: y3", "x2"),
     ("start: x1; start y: y1; start y: B y2", "B x1"),
     (f"{ROLLOUT}; start y: y1; start: x1", "x1"),
+    ("start y: a b; start z: a b; start y: B a c; start: B a c; start y: B a b; start z: B a c", "B a b"),
     ("start: a; start y: a; start y: a old; start y: a new; start: a old", "a new"),
     ("start y: a; start z: a; start y: a old; start: a old; start y: a new; start z: a old", "a new"),
     (f"{ROLLOUT}; start y: y1; start: x1; start: x1; start: C x1", "C x1"),

@@ -222,14 +222,18 @@ def readmit_urls(
 ) -> StoredConfig:
     """Let a node return to its own URLs, as in a rollback that another node has stored first.
 
-    Its `file` must have the stored definition, and its `previous` one a current URL for each stored endpoint.
-    Otherwise the node may have missed the edit that removed a provider.
+    Its `file` must have the stored definition, and its `previous` one an own URL for each stored endpoint.
+    A node with a shared URL, stored or removed, may instead have missed the edit that removed a provider.
     """
     removed_digests = dict(stored.providers.removed_digests)
     for name in removed_digests.keys() & file.keys() & previous.keys():
-        is_stored = file[name].version == stored.definitions[name].version
-        was_bound = previous[name].endpoint_ids == tuple(stored.providers.index_endpoints(name))
-        if is_stored and was_bound and removed_digests[name].isdisjoint(_hash_urls(previous[name])):
+        endpoints = stored.providers.index_endpoints(name)
+        shared_digests = removed_digests[name].union(map(hash_identity, endpoints.values()))
+        if (
+            file[name].version == stored.definitions[name].version
+            and previous[name].endpoint_ids == tuple(endpoints)
+            and shared_digests.isdisjoint(_hash_urls(previous[name]))
+        ):
             removed_digests[name] = removed_digests[name] - _hash_urls(file[name])
     return structs.replace(
         stored, providers=structs.replace(stored.providers, removed_digests=removed_digests)
