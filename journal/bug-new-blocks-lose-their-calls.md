@@ -17,7 +17,7 @@ Most nodes soon drop their state, so any delay of a new block's calls is a loss.
 
 **Wrong guess.** The second task first bisected upward from the failed block, to save every block that still had its state. Each failure takes 4 s and is followed by a backoff, so the state receded faster than the search advanced.
 
-**A regression.** That limit was 8,192 at first. An independent tester (a model) then found a gap of 6,000 blocks on course to take an hour at 25 calls a second, where the workers had needed 170 s. The limit has since been [replaced by priorities](bug-pending-config-stalls-the-active-one.md).
+**A regression.** That limit was 8,192 at first. An independent tester (a model) then found a gap of 6,000 blocks on course to take an hour at 25 calls a second, where the workers had needed 170 s. The limit has since been [halved, and the workers' queues have priorities](bug-pending-config-stalls-the-active-one.md).
 
 **Left.** A `first_event` or `"latest"` table must fill in order, so one block without state still stops it. A timeline that is over 1,024 blocks behind is history again.
 

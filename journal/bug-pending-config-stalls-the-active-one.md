@@ -11,7 +11,10 @@ The watermark stood until the pending backfill had ended. The earlier fix let th
 | The rate's admission of new tasks | The active config gets up to two fetching tasks however many requests wait |
 | The workers' slots | Those two may exceed a worker's capacity |
 
-The follower's special limit beside a pending config is deleted.
+The follower's limit beside a pending config falls from 1,024 blocks to 512.
+
+**A regression.** At first I deleted that limit. A gap of 400 blocks then took 21 s instead of 48, but my runs began after the endpoint's admission for the new sources.
+An independent tester (a model) put a gap of 100 blocks into that admission, for which the workers wait and the follower does not: 35 to 75 s instead of 9 to 19. At those paces the two ways meet near 512 blocks, which is an extrapolation.
 
 | Option | Result |
 |---|---|
@@ -25,10 +28,9 @@ Seconds from the restart until the watermark is at the head, in virtual time, at
 | Gap | Pending config | Before | Now |
 |---|---|---|---|
 | 2,000 blocks | Adds a source | Over 400, `stalled` for 324 | 67 |
-| 400 blocks | Adds a source | 48 | 21 |
 | 2,000 blocks | Raises the level to `"rechecked"` | Not run | 62 |
 
-**Cost.** The pending config gets a quarter of the calls or more while the gap lasts. In the run with 400 blocks, the status said for 13 s that the new config falls behind.
+**Cost.** The pending config gets a quarter of the calls or more while the gap lasts. In one run, the status said for 13 s that the new config falls behind.
 A worker of an earlier release does not mark its requests, so the stall remains until the workers are upgraded.
 
-**Tests.** `tests/rpc/test_pending_config_priority.py`, and `check_active_config_catches_up_after_a_long_outage_beside_an_apply` in `tests/end_to_end/status_cases.py`.
+**Tests.** `tests/rpc/test_pending_config_priority.py`, `tests/coordinator/test_pending_lag_limit.py`, and `check_active_config_catches_up_after_a_long_outage_beside_an_apply` in `tests/end_to_end/status_cases.py`.

@@ -453,7 +453,9 @@ class HeadFollower:
         return min(head_block, last_block)
 
     def _get_lag_limit(self) -> int:
-        return 0 if self.is_stuck else self._lag_limit
+        """Beside a pending config, the workers may first wait a minute for the admission of its sources."""
+        is_changing = self._state.definition is not None and self._state.pending_definition is not None
+        return 0 if self.is_stuck else max(self._lag_limit, MAX_BACKFILL_LAG_BLOCKS * is_changing)
 
     def _get_handover_limit(self) -> int:
         if self.is_following:
