@@ -19,6 +19,9 @@ A load of several pages has a connection of its own, one at a time. A view that 
 
 **A regression of the first version**, which another tester (a model) found: with a role whose connection limit had been just enough, a view of several pages was never loaded. The load now falls back to the shared connection.
 
+**A false lead.** That tester saw void rows for 12 to 24 s after a change of the SQL and a repair. Timing its snapshots showed that each had waited 11 s for the lock of the reload's `ALTER TABLE`, so it was that old.
+The tables had been emptied. `test_view_with_changed_sql_does_not_keep_its_rows_after_a_repair` was written as an expected failure, and passes.
+
 **What remains.** The rows are visible until their `DELETE` commits. `TRUNCATE` is faster, but waits for readers, and shows an empty table to older snapshots.
 
 **Test.** `test_view_does_not_keep_its_rows_during_a_slow_reload_after_a_repair`. Two of its three cases failed before.

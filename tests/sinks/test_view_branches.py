@@ -10,6 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
 from tests.harness.scripted_chain import build_address, build_log
 from tests.query.views.local_views import format_views
@@ -231,6 +232,27 @@ def test_view_of_several_pages_is_loaded_without_a_spare_connection(monitored, m
         copy.start_sink(monitored.proxy.url, "--connections", "1")
 
     monitored.wait_for_head()
+
+
+def test_view_with_changed_sql_does_not_keep_its_rows_after_a_repair(testbed, monitored):
+    def delay_reload(status, body):
+        if status == 200:
+            is_delayed.set()
+            proxy.is_released.wait(300)
+        return status, body
+
+    copy, proxy, is_delayed = monitored.copy, monitored.proxy, threading.Event()
+    copy.kill_sinks()
+    config = monitored.config_path.read_text().replace("count(*)", "count(*) + 1")
+    apply_config(testbed, monitored.indexer, config, "--wait")
+    monitored.chain.add_log(30, build_log(CONTRACT, "Ping()"))
+    assert run_repair(monitored.indexer, "main", 30, 30).returncode == 0
+    monitored.indexer.wait_for_watermark(monitored.chain.head_block)
+    proxy.alter_view_response = delay_reload
+    copy.start_sink(proxy.url)
+    assert is_delayed.wait(90)
+
+    wait_until(lambda: copy.run_query("TABLE main.first_view") == [], "the removal of the rows", timeout=90)
 
 
 @pytest.mark.xfail(strict=True, reason="Only a running sink can delete rows")
