@@ -30,6 +30,9 @@ again, and no longer all later ones. No new format.
 **A regression that I found by reading.** The fetch of a timestamp reads a stored log of its block from every record, so a lost record that now stays would have refused the timestamps of all sources there.
 It skips such a record. The background completion of that page still waits for it, while queries fetch what they need.
 
+**A regression that a tester (a model) found.** The check of a returning source found a changed creation, and the removal of a false one was refused. That held the watermark of the *active* config below the block, for unrelated sources too.
+A pending config's unchecked blocks no longer count for that bound, since their marks hold that config back anyway.
+
 ## The audit
 
 | What else acts on a loss | Finding |

@@ -10,7 +10,7 @@ from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.repair.lost_objects import PASS_INTERVAL_SECONDS
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
-from chainfill.metastore.manifest import Change, ChangeReason
+from chainfill.metastore.manifest import Change, ChangeReason, ProposeDefinition, SetUncheckedBlocks
 from chainfill.metastore.operations import (
     ChildSetChange,
     FetchContext,
@@ -22,6 +22,7 @@ from chainfill.metastore.operations import (
 from chainfill.metastore.preconditions import Rejection, build_entry
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import find_invalidated_fingerprints
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.storage import MissingObjectError
 from tests.coordinator.model import CONFIG, DEFINITION
 from tests.coordinator.test_repair_tracker import (
@@ -121,6 +122,21 @@ def test_source_that_returns_after_an_operators_repair_loses_its_false_event_una
 
     assert tracker.attempts["attempt"].requests
     check_expected(tracker.attempts["attempt"].may_remove_rows, "the chain stalls until another `repair`")
+
+
+def test_changed_creation_of_a_returning_source_does_not_lower_the_active_watermark():
+    state = create_reduced_state("Root")
+    (tracker := RepairTracker(state)).add_request(request := RepairRequest("test", None, 9, 9, "command"))
+    state.apply(state.sequence + 1, [*tracker.finish_request(request), ProposeDefinition(DEFINITION)])
+    for check_request in list_check_requests("test", state):
+        tracker.add_request(check_request)
+
+    tracker.add_creation_change(9, 9)
+
+    assert tracker.get_first_inconsistent_block() == MAX_BLOCK
+    assert state.get_watermark(state.pending_definition) == 8
+    state.apply(state.sequence + 1, [SetUncheckedBlocks((ROOT,), 9, 9, is_unchecked=False)])
+    assert tracker.get_first_inconsistent_block() == 9
 
 
 def test_lost_record_is_not_merged_while_no_config_needs_it():

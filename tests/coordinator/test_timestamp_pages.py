@@ -189,3 +189,19 @@ async def test_lost_segment_of_a_removed_source_holds_up_no_page(leader):
         blocks = await leader.driver._list_needed_blocks([record], (0, PAGE_BLOCK_COUNT - 1))
 
     check_expected(blocks is not None, "timestamp_frontier stands until the source is pruned")
+
+
+@mark_known_issue("Only single timestamps are read without their page")
+async def test_time_is_located_beside_a_lost_page_whose_first_header_is_pruned(leader, monkeypatch):
+    monkeypatch.setattr(driver, "MAX_INLINE_PAGE_BYTES", 0)
+    leader.stored.commit(SetObjectNamespace("test-1.0123456789ab", 0.0))
+    await leader.complete_pages()
+    key, objects = leader.stored.state.timestamps.pages[0].blob.key, leader.stored.blobs.objects
+    await objects.delete([key])
+    await leader.driver.discard_lost_page(key)
+    reader, neighbors = TimestampReader(BlobStore(objects, leader.directory / "empty", 1 << 20)), None
+
+    with contextlib.suppress(MissingObjectError):
+        neighbors = await reader.read_neighbors(leader.stored.state.timestamps, RARE_BLOCKS[2])
+
+    check_expected(neighbors is not None, "a time filter needs the lost page")

@@ -247,7 +247,10 @@ class RepairTracker:
         return min([MAX_BLOCK, *blocks])
 
     def _get_first_readable_block(self, request: RepairRequest) -> int:
-        """Return the first pending block, except those that a pending config has yet to save."""
+        """Return the first pending block, except a pending config's unsaved and unchecked ones.
+
+        Those hold back that config by themselves, and the result also bounds the active one's watermark.
+        """
         state, first_blocks = self._state, [MAX_BLOCK]
         active = {source.fingerprint for source in state.definition.sources} if state.definition else set()
         for kind in RecordKind:
@@ -255,8 +258,9 @@ class RepairTracker:
                 if fingerprint in active:
                     first_blocks.append(blocks[0])
                     continue
-                records = (item for item in state.get_records(kind, *blocks) if fingerprint in item.sources)
-                first_blocks += (max(blocks[0], item.first_block) for item in records)
+                for gap in BlockSet(state.unchecked_blocks.get(fingerprint, ())).list_gaps(*blocks):
+                    records = (item for item in state.get_records(kind, *gap) if fingerprint in item.sources)
+                    first_blocks += (max(gap[0], item.first_block) for item in records)
         return min(first_blocks)
 
     def finish_request(self, request: RepairRequest) -> list[SetUncheckedBlocks]:
