@@ -14,7 +14,7 @@ The watermark stood until the pending backfill had ended. The earlier fix let th
 The follower's limit beside a pending config falls from 1,024 blocks to 512.
 
 **A regression.** At first I deleted that limit. A gap of 400 blocks then took 21 s instead of 48, but my runs began after the endpoint's admission for the new sources.
-An independent tester (a model) put a gap of 100 blocks into that admission, for which the workers wait and the follower does not: 35 to 75 s instead of 9 to 19. At those paces the two ways meet near 512 blocks, which is an extrapolation.
+An independent tester (a model) put a gap of 100 blocks into that admission, for which the workers wait and the follower does not: 35 to 75 s instead of 9 to 19. At those paces the two ways meet near 512 blocks, which is an extrapolation. With the limit, the same four cases took 11 to 18 s.
 
 | Option | Result |
 |---|---|
