@@ -16,6 +16,7 @@ from chainfill.query.errors import InvalidRequestError
 from chainfill.query.readers import partitions
 from chainfill.query.sql.table_encoder import TableEncoder
 from chainfill.query.sql.tables import EventTable, TableDecoder, create_chain_table, list_tables
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.model.abi.generators import (
     decode_with_reference,
     encode_log,
@@ -374,6 +375,8 @@ def test_settings_cannot_be_read(run_query, query):
     "query",
     [
         "SELECT B'101'::VARCHAR",
+        "SELECT round(1.2345, '11'::BIT::INT)::VARCHAR",
+        "SELECT ('101'::BIT | '011'::BIT)::VARCHAR, (B'101' = '101'::BIT)::VARCHAR",
         "SELECT bit_count(B'101' | b'011') AS set_bit_count, B'101'::INT + 1",
         "SELECT (B'10' & b)::VARCHAR, count(*) FROM (VALUES (B'11'), (B'10')) t(b) GROUP BY B'10' & b",
         "SELECT 1 FROM (VALUES (B'11'), (B'10')) t(bits) WHERE bits IN (B'10', B'1')",
@@ -382,6 +385,15 @@ def test_settings_cannot_be_read(run_query, query):
 def test_bit_string_constant_has_the_value_that_duckdb_gives_it(run_query, query):
     expected = [list(map(str, row)) for row in duckdb.connect().execute(query).fetchall()]
     assert [list(map(str, row)) for row in run_query(query)] == expected
+
+
+@mark_known_issue("DuckDB folds the implicit cast, and a plan with a BIT constant has no JSON form")
+def test_bit_string_can_be_compared_with_a_string(run_query):
+    rows = None
+    with suppress(InvalidRequestError):
+        rows = run_query("SELECT B'101' = '101'")
+    check_expected(rows is not None, "the query is refused")
+    assert rows == [[True]]
 
 
 def test_repeated_names_are_numbered():

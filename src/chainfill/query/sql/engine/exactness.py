@@ -37,6 +37,7 @@ from chainfill.query.sql.engine.plan_checks import (
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.rounded_fractions import check_fractions
 from chainfill.query.sql.engine.syntax import (
+    NO_JSON_FORM_MESSAGE,
     Location,
     Node,
     Parser,
@@ -79,9 +80,13 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
     has_changed |= _cast_large_integers(parser, statement.tree)
     if needs_early_rewrite(statement.tree):
         has_changed |= rewrite_arithmetic(parser, statement.tree)
+    marks_bits = False  # Only if the plan needs it, since a marked cast can't be a constant argument.
     for _ in range(MAX_PASSES):
         has_changed |= _cast_large_integers(parser, statement.tree)
-        if add_markers(parser, statement.tree, marks_times=bool(utc_times)) or has_changed:
+        if (
+            add_markers(parser, statement.tree, marks_times=bool(utc_times), marks_bits=marks_bits)
+            or has_changed
+        ):
             statement.mark_edited()
         statement.update_locations()
         tree = statement.tree
@@ -89,6 +94,10 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
             plan = parser.bind_query(statement.text)
         except InvalidRequestError as error:
             remove_markers(tree)
+            if str(error) == NO_JSON_FORM_MESSAGE and not marks_bits:
+                marks_bits = True
+                statement.mark_edited()
+                continue
             if not may_bind_when_exact(error):
                 raise
             if not (has_changed := rewrite_arithmetic(parser, tree, must_bind=True)):

@@ -42,7 +42,7 @@ def list_type_names(expression: Node) -> set[str]:
     return {node["type_name"].lower() for node in find_nodes(expression.get("type_expr"), "TYPE")}
 
 
-def add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
+def add_markers(parser: Parser, tree: Node, marks_times: bool, marks_bits: bool = False) -> bool:
     """Wrap expressions in `MARKER_MACROS`, and return whether there are any.
 
     `_unfolded` keeps DuckDB from folding constants, which would hide a conversion or make a BIGNUM or BIT
@@ -53,6 +53,7 @@ def add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         for constant in find_literals(tree, "NUMERIC")
         if abs(float(constant["literal"]["text"])) >= 2**53
     ]
+    unfolded_types = {"BIGNUM", "BIT"} if marks_bits else {"BIGNUM"}
     pivot_cast_ids = set(map(id, find_nodes([pivot["entries"] for pivot in list_pivots(tree)], "CAST")))
     for node in find_nodes(tree, "CAST", "FUNCTION"):
         type_names = list_type_names(node)
@@ -60,7 +61,7 @@ def add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         if id(node) in pivot_cast_ids and (type_names & TIMESTAMP_TYPES or _is_integer(node["child"])):
             continue
         is_time_cast = type_names & TIMESTAMP_TYPES and (marks_times or may_drop_offset(node))
-        if not {"BIGNUM", "BIT"}.isdisjoint(list_type_ids(node)) or is_time_cast:
+        if not unfolded_types.isdisjoint(list_type_ids(node)) or is_time_cast:
             markers.append((node["child"], "_unfolded"))
         elif "DOUBLE" in list_type_ids(node):
             markers.append((node["child"], "_text"))

@@ -16,6 +16,7 @@ Scope = dict[str, "CommonTable"]
 
 
 MAX_CACHED_TEMPLATES = 1024
+NO_JSON_FORM_MESSAGE = "DuckDB cannot describe this query. Write constants as '1'::BIGNUM or '1'::BIT."
 
 _templates: dict[str, Node] = {}
 
@@ -83,7 +84,7 @@ class Parser:
 
     def _serialize(self, function: str, query: str) -> Node:
         if not (text := self.evaluate_expression(f"{function}($1)", query)):
-            raise InvalidRequestError("DuckDB cannot describe this query. Write constants as '1'::BIGNUM.")
+            raise InvalidRequestError(NO_JSON_FORM_MESSAGE)
         document: Node = json.loads(text.replace('"value":NAN}', '"value":NaN}'))
         if document["error"]:
             raise InvalidRequestError(document["error_message"])
