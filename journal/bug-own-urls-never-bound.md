@@ -22,8 +22,14 @@ A node to which an earlier release has given such ids keeps them until its list 
 
 The same tester changed each node's URL and rolled that back, last node first. The first node's old URL stayed among the removed ones, since only a fast-forward took one out, and another node had made it. So that node used the other's URL for good.
 
-A start now takes its file's URLs out of the removed ones if the file has the stored definition, and the node's previous file had a URL of its own, neither stored nor removed, for each stored endpoint. Otherwise a node that had missed a rotation could return to a revoked key.
-The first two versions asked for less. Against each, another tester (a model) restarted a node with shared URLs that had missed both the addition and the removal of a provider, which brought that provider back on all nodes.
-So a node that shares some of its URLs still needs a fast-forward to return to a removed one.
+**Tried and undone** (f8dcf073 to 6df2ceaf): a start took its file's URLs out of the removed ones if the node looked up to date. A removed provider that returns without a warning is worse than this bug, which has one.
+
+| The node's previous file had to have | What failed |
+|---|---|
+| No removed URL | A node that had missed both the addition and the replacement of a provider brought it back on all nodes. Another tester (a model) showed that |
+| Also the stored endpoint ids | The same with a replacement at one index, which keeps the id. That tester showed it too |
+| Also no stored URL | By reading: the URL of a refused edit looks like an own one |
+
+Nothing stored says whether a URL is one node's own or another provider's. The bug has a strict expected failure.
 
 **Left open:** an own `websocket_url` beside a shared `url` is ignored. If it counted, the other nodes would keep a shared one that an edit has replaced, because removed URLs are recorded by `url` and headers only.

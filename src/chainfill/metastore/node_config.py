@@ -215,26 +215,3 @@ def fast_forward_config(
         removed = old.removed_digests.get(name, set()) | _hash_urls(previous[name])
         new.removed_digests[name] = removed - _hash_urls(chain)
     return StoredConfig({name: chain.definition for name, chain in chains.items()}, new, stored.applied_time)
-
-
-def readmit_urls(
-    stored: StoredConfig, previous: Mapping[str, FileChain], file: Mapping[str, FileChain]
-) -> StoredConfig:
-    """Let a node return to its own URLs, as in a rollback that another node has stored first.
-
-    Its `file` must have the stored definition, and its `previous` one an own URL for each stored endpoint.
-    A node with a shared URL, stored or removed, may instead have missed the edit that removed a provider.
-    """
-    removed_digests = dict(stored.providers.removed_digests)
-    for name in removed_digests.keys() & file.keys() & previous.keys():
-        endpoints = stored.providers.index_endpoints(name)
-        shared_digests = removed_digests[name].union(map(hash_identity, endpoints.values()))
-        if (
-            file[name].version == stored.definitions[name].version
-            and previous[name].endpoint_ids == tuple(endpoints)
-            and shared_digests.isdisjoint(_hash_urls(previous[name]))
-        ):
-            removed_digests[name] = removed_digests[name] - _hash_urls(file[name])
-    return structs.replace(
-        stored, providers=structs.replace(stored.providers, removed_digests=removed_digests)
-    )

@@ -23,7 +23,6 @@ from chainfill.metastore.node_config import (
     can_fast_forward,
     discard_unstored_ids,
     fast_forward_config,
-    readmit_urls,
     summarize_file,
 )
 from chainfill.metastore.store import (
@@ -121,8 +120,6 @@ async def _try_publish_file(store: MetadataStore, node: StartingNode) -> bool:
         old_chains, stored = stored.chains, fast_forward_config(stored, previous.chains, node.chains, file)
         if changes := "; ".join(describe_changes(old_chains, stored.chains)):
             message = f"The edits in the file of {node.names[0]} changed the stored config ({changes})."
-    elif previous is not None:
-        stored = readmit_urls(stored, previous.chains, file)
     stored = apply_default_assurance(stored, node.chains)
     file = discard_unstored_ids(file, stored, previous.chains if previous else {})
 
