@@ -8,3 +8,8 @@ Of 34 false pools in the first 320 new blocks, the first event came up to 75 blo
 **Fix.** The operator waits until the API serves an event of a false child, and fails if none comes.
 
 **Check.** With the fault fixed at block 20,193, the test fails without that wait and passes with it.
+
+## The same mistake in the test of zones
+
+`test_checker_catches_copies_that_ignore_zones` failed once in CI under load. Its planted bug put all nodes into one failure domain, so a copyset spanned three zones or not by chance, and the merges leave as few as two objects.
+A seventh node had only made a miss rarer. The planted bug now counts each node of one zone as a domain, so every copyset has two of them, and no object is spread. The check and its timeout are unchanged.

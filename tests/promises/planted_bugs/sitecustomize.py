@@ -138,7 +138,9 @@ def ignore_required_assurance():
 
 
 def ignore_zones():
-    replace("chainfill.metastore.storage_nodes.StorageNode.failure_domain", property(lambda _: ""))
+    """Each copyset gets two nodes of zone0. With no domains at all, about half span three zones by chance."""
+    failure_domain = property(lambda node: node.name if node.zone == "zone0" else "")
+    replace("chainfill.metastore.storage_nodes.StorageNode.failure_domain", failure_domain)
 
 
 def serve_revoked_keys():
