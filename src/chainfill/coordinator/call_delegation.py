@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import logging
 import time
 from collections import Counter
@@ -61,15 +60,15 @@ class CallDelegator:
         self._failure_times: dict[str, float] = {}
         """By node, oldest first."""
         self._hedge_seconds: dict[str, float] = {}
-        """By the name of the call, or "" for transactions."""
+        """By the name of the call."""
 
     async def execute_calls(
         self, call: CallDefinition, requests: Sequence[CallRequest], priority: int
     ) -> AsyncGenerator[list[CallOutput]]:
         """Like `CallExecutor.execute_calls`. Another worker continues where one has left."""
 
-        def execute_locally(requests: Sequence[CallRequest], index: int) -> AsyncGenerator[list[CallOutput]]:
-            return self._executors.get_executor(call).execute_calls(self._client, requests[index:], priority)
+        def execute_locally(requests: Sequence[CallRequest], part: slice) -> AsyncGenerator[list[CallOutput]]:
+            return self._executors.get_executor(call).execute_calls(self._client, requests[part], priority)
 
         has_timed_out = False
         while requests:
@@ -77,7 +76,7 @@ class CallDelegator:
                 message = ExecuteCalls(self._chain_key, create_id(), call, list(requests), priority)
                 runs = self._run_task(session, message, len(requests), partial(execute_locally, requests))
             else:
-                runs = execute_locally(requests, 0)
+                runs = execute_locally(requests, slice(None))
             answered_count = 0
             try:
                 async with contextlib.aclosing(runs):
@@ -102,17 +101,11 @@ class CallDelegator:
     async def _complete_part(
         self, transactions: list[Transaction], fields: Sequence[TransactionField], priority: int
     ) -> None:
-        async def fetch_locally(_: int) -> AsyncGenerator[list[CallOutput]]:
-            copies = copy.deepcopy(transactions)
-            await self._downloader.complete_transactions(copies, fields, priority)
-            yield [msgspec.msgpack.encode(FetchedTransactions([item.values for item in copies], None))]
-
         is_small = transactions[0].block_number == transactions[-1].block_number
         while not is_small and len(transactions) > MAX_LOCAL_CALLS and (session := self._choose_session()):
             message = FetchTransactions(self._chain_key, create_id(), tuple(fields), transactions, priority)
             try:
-                runs = self._run_task(session, message, 1, fetch_locally)
-                outputs = [item async for run in runs for item in run]
+                outputs = [item async for run in self._run_task(session, message, 1) for item in run]
             except _SilentWorkerError:
                 break
             for output in outputs:
@@ -183,7 +176,7 @@ class CallDelegator:
         session: WorkerSession,
         request: ExecuteCalls | FetchTransactions,
         output_count: int,
-        run_locally: LocalRuns,
+        run_locally: LocalRuns | None = None,
     ) -> AsyncGenerator[list[CallOutput]]:
         task_id, name = request.task_id, request.call.name if isinstance(request, ExecuteCalls) else ""
         _, messages = self._tasks[task_id] = session, asyncio.Queue[CallOutputs | None]()
@@ -192,8 +185,8 @@ class CallDelegator:
             session, lambda: session.channel.send(request) if task_id in self._tasks else None
         )
         hedge, hedging = CallHedge(self._hedge_seconds.get(name, MIN_HEDGE_SECONDS)), None
-        if request.priority == NEW_BLOCK_PRIORITY:
-            runs = hedge.run(run_locally, messages, partial(self._awaits_permit, session))
+        if run_locally is not None and request.priority == NEW_BLOCK_PRIORITY:
+            runs = hedge.run(run_locally, output_count, messages, partial(self._awaits_permit, session))
             hedging = spawn_task(runs, FaultBoundary("A hedge of a worker's calls"))
         try:
             while hedge.output_count < output_count:
@@ -206,8 +199,6 @@ class CallDelegator:
                 if hedging is not None and hedge.output_count >= output_count:
                     hedging.cancel()
                     self._hedge_seconds[name] = hedge.get_next_delay()
-                elif hedging is not None and hedge.has_worker_resumed and not self._has_spare_rate():
-                    hedging.cancel()
                 if outputs:
                     yield outputs
         finally:
