@@ -4,7 +4,7 @@
 
 **Cause.** A page that counted as lost was discarded before any replacement, so that queries could fetch the timestamps that they need first. A wide page with many rows was discarded even sooner.
 
-**Fix.** A page is discarded only after an endpoint has served its lowest header that a config needs. Until then its request stays open, and ends if the file returns.
+**Fix.** A page is discarded only after an endpoint has served the lowest header that one of its records needs. Until then its request stays open, and ends if the file returns.
 
 | Option | Outcome |
 |---|---|
@@ -13,6 +13,8 @@
 
 **My first version was a regression**, as another tester (a model) showed. It fetched nothing before that header, so a page that was really lost refused all of its blocks on a provider that had 97% of them, and every backup failed.
 After 5 s the later headers are now fetched from the top down. Queries read them from the recent timestamps, without the page. A backup lists a page whose repair was already pending, and exits with 3.
+
+It had also asked only for the records that a config needs, so the same tester lost the timestamps of a removed source. All records count now, an unreadable one with its first block, until a `prune` removes it.
 
 **Cost.** Those timestamps stay in the metadata store, and the request stays open, until the page returns or an archive endpoint is added.
 

@@ -9,7 +9,7 @@ import pytest
 
 from chainfill.coordinator.timestamps import driver, fetcher, page_ranges
 from chainfill.coordinator.timestamps.driver import TimestampDriver
-from chainfill.metastore.manifest import ReportHead, RequireTimestamps, SetObjectNamespace
+from chainfill.metastore.manifest import RemoveRecords, ReportHead, RequireTimestamps, SetObjectNamespace
 from chainfill.metastore.operations import InvalidateTimestamps
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
 from chainfill.storage import BlobStore, MissingObjectError
@@ -177,6 +177,30 @@ async def test_lost_segment_of_a_removed_source_holds_up_no_timestamp_of_another
 
     fetched = await leader.driver._fetcher.fetch_headers(RARE_BLOCKS[:1], is_urgent=True)
     assert fetched.timestamps.tolist() == [RARE_BLOCKS[0] + 1]
+
+
+async def test_first_header_of_a_removed_source_is_awaited_until_its_prune(leader, monkeypatch):
+    async def get_later_headers(numbers, *arguments):
+        if min(numbers) < RARE_BLOCKS[0]:
+            is_waiting.set()
+            await asyncio.Event().wait()
+        return await get_headers(numbers, *arguments)
+
+    monkeypatch.setattr(driver, "RETRY_SECONDS", 0.01)
+    record, state, is_waiting = await lose_record(leader), leader.stored.state, asyncio.Event()
+    activate_definition(state, parse_definition(SOURCES.partition("[sources.Busy]")[0]))
+    get_headers, leader.get_finalized_headers = leader.get_finalized_headers, get_later_headers
+    page = SimpleNamespace(first_block=0, last_block=99)
+
+    async with asyncio.timeout(60), asyncio.TaskGroup() as leader.driver._tasks:
+        first_wait = leader.driver._tasks.create_task(leader.driver._fetch_first_header(page))
+        await asyncio.wait(
+            [first_wait, asyncio.create_task(is_waiting.wait())], return_when="FIRST_COMPLETED"
+        )
+        assert not first_wait.done()
+        state.apply(state.sequence + 1, [RemoveRecords((record.id,))])
+        assert not await first_wait
+        assert await leader.driver._fetch_first_header(page)
 
 
 @mark_known_issue("Only its rows tell which timestamps it needs when its source returns")

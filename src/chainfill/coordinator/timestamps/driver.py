@@ -359,8 +359,8 @@ class TimestampDriver:
         while pages := self._find_pages(object_key):
             if object_key not in self._replaceable_keys:
                 async with self._guard_reads():
-                    await self._fetch_first_header(pages[0])
-                    self._replaceable_keys.add(object_key)
+                    if await self._fetch_first_header(pages[0]):
+                        self._replaceable_keys.add(object_key)
                 continue
             async with self._replacement_lock, self._guard_reads():
                 page_range = align_to_cells(pages[0].first_block, pages[0].last_block)
@@ -375,26 +375,51 @@ class TimestampDriver:
                 await self._save_page(page_range, records, blocks, is_replacement=True)
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _fetch_first_header(self, page: TimestampPage) -> None:
-        """Return once an endpoint has served the lowest header of `page` that a config needs."""
+    async def _fetch_first_header(self, page: TimestampPage) -> bool:
+        """Return True once an endpoint has served the lowest header that a record needs from `page`.
+
+        Return False if the record with that block is gone, as after a prune.
+        """
         page_range = align_to_cells(page.first_block, page.last_block)
-        records, first_block = self._list_needed_records(page_range), MAX_BLOCK
-        for record in records:
-            if record.first_block < first_block:
-                blocks = await self._list_needed_blocks([record], page_range)
-                first_block = int(blocks[blocks > 0].min(initial=first_block))  # Pruning spares block 0.
-        if first_block == MAX_BLOCK:
-            return
-        later_fetch = self._tasks.create_task(self._fetch_later_headers(records, page_range))
+        first_block, first_record = MAX_BLOCK, None
+        for record in sorted(list_untimed_records(self._state, *page_range), key=attrgetter("first_block")):
+            if (
+                record.first_block < first_block
+                and (number := await self._find_first_untimed_block(record, page_range)) < first_block
+            ):
+                first_block, first_record = number, record
+        if first_record is None:
+            return True
+        later_fetch = self._tasks.create_task(self._fetch_later_headers(page_range))
+        first_fetch = self._tasks.create_task(self._fetch_guarded_header(first_block))
         try:
-            await self._fetcher.fetch_headers([first_block], is_urgent=False)
+            while not first_fetch.done() and first_record.id in self._state.records:
+                await asyncio.wait([first_fetch], timeout=RETRY_SECONDS)
+            return first_fetch.done() and first_fetch.result()
         finally:
+            first_fetch.cancel()
             later_fetch.cancel()
 
-    async def _fetch_later_headers(self, records: list[ManifestEntry], page_range: BlockRange) -> None:
+    async def _fetch_guarded_header(self, block_number: int) -> bool:
+        async with self._guard_reads():
+            await self._fetcher.fetch_headers([block_number], is_urgent=False)
+            return True
+        return False
+
+    async def _find_first_untimed_block(self, record: ManifestEntry, page_range: BlockRange) -> int:
+        """Return `MAX_BLOCK` if there is none. Block 0 does not count, since pruning spares it."""
+        try:
+            blocks = await self._list_needed_blocks([record], page_range)
+        except (MissingObjectError, CorruptObjectError):
+            if find_last_needed_block(self._state, record) is not None:
+                raise
+            return max(1, record.first_block, page_range[0])  # No repair replaces it, but it may return.
+        return int(blocks[blocks > 0].min(initial=MAX_BLOCK))
+
+    async def _fetch_later_headers(self, page_range: BlockRange) -> None:
         """Fetch them from the top down. Queries read the recent timestamps without the page."""
         await asyncio.sleep(FIRST_HEADER_TIMEOUT_SECONDS)
-        while not _exceeds_replacement(records, page_range):
+        while not _exceeds_replacement(records := self._list_needed_records(page_range), page_range):
             async with self._guard_reads():
                 needed_blocks = await self._list_needed_blocks(records, page_range)
                 blocks = np.setdiff1d(needed_blocks, self._state.timestamps.recent.blocks)[::-1].tolist()
@@ -404,11 +429,10 @@ class TimestampDriver:
                 ):
                     await self._fetcher.fetch_headers(blocks[start:stop], is_urgent=False)
                 return
-            records = self._list_needed_records(page_range)
 
     def _list_needed_records(self, page_range: BlockRange) -> list[ManifestEntry]:
-        """Return those without timestamps that a config needs, by first block."""
-        records = sorted(list_untimed_records(self._state, *page_range), key=attrgetter("first_block"))
+        """Return those without timestamps that a config needs."""
+        records = list_untimed_records(self._state, *page_range)
         return [record for record in records if find_last_needed_block(self._state, record) is not None]
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
