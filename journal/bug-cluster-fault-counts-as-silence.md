@@ -14,7 +14,7 @@ No time counts without a worker, or while no endpoint is healthy.
 That fix left a case: the finished endpoint has no task, so it stays healthy, and every failure hits the other one. After 30 s, 86,000 blocks counted as rechecked without it.
 
 **Fix.** A failure counts against an endpoint only once a later call of the same nodes has been answered by any endpoint. The nodes of a recheck that is stuck for 5 s get the probe that suspect nodes already had: one call to each endpoint.
-If none answers for 10 s beyond the hedge delay of the fastest other endpoint, the 20 s start again. The protocol is unchanged.
+If none answers for 10 s beyond the hedge delay of the fastest other endpoint, the 20 s start again.
 
 | Option | Why not |
 |---|---|
@@ -28,8 +28,12 @@ If none answers for 10 s beyond the hedge delay of the fastest other endpoint, t
 - Restarting the 20 s is not enough. The timeouts of the outage left the endpoint unhealthy for 50 s after it. Now only a request that began after the outage makes that count.
 - The 20 s may have passed before the outage, without any failure. Hence the response must be later than the failure.
 
+**A hole, found by an independent tester (a model).** The workers lost only packets of over 1,200 bytes, to both endpoints. The probe fitted one packet, so the honest endpoint was silent after 24 s.
+The probe is now padded to 2 KiB, and only a request of that size counts as answered. That takes an optional field in the workers' reports, so a worker of an earlier release counts as before.
+The first version still counted the trials of a limit search, which have reports of their own. A link that loses only large responses is covered only as far as a header is large.
+
 **Cost.** Two calls about every 4 s while a recheck is stuck and not yet silent. An endpoint that hangs is passed over up to 5 s later.
 
 **Limit.** A node that reaches the faulty endpoint but not the honest one, for over 20 s, looks like an outage of the honest one. A node that is cut off for less than 10 s does too, if that endpoint had already compared nothing for 20 s.
 
-**Tests.** `tests/coordinator/test_recheck_silence.py`, and the rows `second_read/requests_of_the_workers_*`, of which five of six had a wrong read.
+**Tests.** `tests/coordinator/test_recheck_silence.py`, and the rows `second_read/requests_of_the_workers_*`, of which five of six had a wrong read. `large_requests_of_the_workers_hang` had one too.

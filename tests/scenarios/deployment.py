@@ -95,7 +95,8 @@ def patch_worker_transport(outage, get_seconds):
 
     class FailingTransport(RpcTransport):
         async def post(self, endpoint, body, timeout, *arguments, **options):
-            if not 0 <= get_seconds() - outage.start_seconds < outage.seconds:
+            is_active = 0 <= get_seconds() - outage.start_seconds < outage.seconds
+            if not is_active or len(body) < outage.min_request_bytes:
                 return await super().post(endpoint, body, timeout, *arguments, **options)
             if not outage.is_hanging:
                 raise TransportError(Failure(Outcome.UNAVAILABLE, "connection failed: no route to host"))

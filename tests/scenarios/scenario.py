@@ -64,6 +64,8 @@ class WorkerOutage:
     seconds: float
     is_hanging: bool
     """Its requests time out. Otherwise they fail at once."""
+    min_request_bytes: int = 0
+    """Smaller requests pass."""
 
 
 @dataclass(frozen=True)

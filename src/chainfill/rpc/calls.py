@@ -4,11 +4,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import msgspec
+
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.parser.irregular import InvalidLog
 from chainfill.rpc.parser.receipts import Receipts
 
+LARGE_REQUEST_BYTES = 2048
+PADDED_LATEST_TAG = msgspec.Raw(b'"latest"'.ljust(LARGE_REQUEST_BYTES))
+"""It fills a packet, as a query with many addresses does. A link may lose only such packets."""
 _BLOCK_METHODS = ("eth_getBlockReceipts", "eth_getBlockByNumber", "eth_getBlockByHash")
 
 

@@ -12,7 +12,7 @@ import msgspec
 from chainfill.model.config.endpoints import list_secrets
 from chainfill.model.config.model import ChainDefinition, Endpoint, Source
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.calls import LARGE_REQUEST_BYTES, Call, CallResult
 from chainfill.rpc.endpoints.observations import ProbedLimit
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -66,7 +66,7 @@ class RequestContext:
         self._transport = transport
         self._permits = permits
         self._probe = transport.limit_probes[endpoint]
-        self._was_searched = False
+        self._was_searched = self._has_large_request = False
 
     def __enter__(self) -> Self:
         return self
@@ -182,6 +182,7 @@ class RequestContext:
             for index, call in enumerate(calls)
         ]
         body = msgspec.json.encode(messages if len(messages) > 1 else messages[0])
+        self.report.lacks_large_request = not self._has_large_request
         try:
             is_indivisible = len(calls) == 1 and calls[0].is_indivisible
             response = await self._transport.post(
@@ -189,6 +190,8 @@ class RequestContext:
             )
         except TransportError as error:
             return [CallResult(failure=error.failure)] * len(calls)
+        if len(body) >= LARGE_REQUEST_BYTES:
+            self._has_large_request, self.report.lacks_large_request = True, False
         results = match_replies(response, calls, self._sources)
         if self.permit.purpose is CallPurpose.HEAD and any(item.transaction_fields for item in self._sources):
             for call, result in zip(calls, results, strict=True):
@@ -270,6 +273,7 @@ class RequestContext:
             await asyncio.sleep(MAX_OWN_RETRY_AFTER)
             return CallResult(failure=Failure(Outcome.RATE_LIMITED, "the endpoint is paused"))
         report = build_exchange_report(chain, permit)
+        report.lacks_large_request = True  # A search narrows the request until it passes.
         try:
             await self._reserve_calls((len(calls) - permit.call_count) * permit.is_count_binding)
             _count_calls(report, calls)

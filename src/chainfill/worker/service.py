@@ -38,9 +38,9 @@ from chainfill.protocol import (
     VerificationTask,
     list_endpoint_labels,
 )
+from chainfill.rpc.calls import PADDED_LATEST_TAG, Call
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.request_context import redact_endpoints
 from chainfill.runtime.errors import ChainfillError, get_first_error
 from chainfill.runtime.fault_isolation import FaultBoundary
@@ -325,7 +325,7 @@ class Worker:
                 if (key, index) not in self._probes or self._probes[key, index].done():
                     client = EndpointClient(chain, self._resources.transport, self._link, index)
                     self._probes[key, index] = self._group.create_task(
-                        client.call([build_header_call("latest")])
+                        client.call([Call("eth_getBlockByNumber", (PADDED_LATEST_TAG, False))])
                     )
 
     def _shed_tasks(self, chain_key: str, task_count: int) -> None:

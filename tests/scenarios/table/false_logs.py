@@ -9,11 +9,13 @@ from tests.scenarios.faults import (
     NO_RECEIPTS,
     After,
     Alter,
+    Delay,
     During,
     EditLogs,
     Omit,
     Reply,
     Route,
+    Since,
     Stage,
     When,
     prune_silently,
@@ -345,6 +347,17 @@ ROWS = [
             ("the_first_system_log_in_a_new_block", CHAIN, FALSE_BLOCK, STALLED),
         )
         for is_first in (True, False)
+    ),
+    Scenario(
+        "old_system_log_delays_no_new_block_beside_a_slow_endpoint",
+        EXACT,
+        [],
+        replace(CHAIN, last_block=230, system=range(5, 200, 10)),
+        variants=WITH_ROOT,
+        other_endpoints=[Endpoint(Since(Stage.HEAD, Delay(3, Route.LOGS)))],
+        chain_options=RECHECK_REQUIRED,
+        new_block_count=30,
+        max_lag_blocks=2,
     ),
     Scenario(
         "pruned_endpoint_disputes_no_system_log",

@@ -91,6 +91,12 @@ ROWS = [
         # At the lower rate, the outage comes during the honest endpoint's admission.
         for seconds, rate in ((30, 5), (30, 20), (100, 20))
     ),
+    replace(
+        build_worker_outage_row(WorkerOutage(30, 100, True, min_request_bytes=1_200), 20),
+        name="large_requests_of_the_workers_hang",
+        address_count=60,
+        endpoint_options={"block_check_calls_per_second": 5},
+    ),
     *(
         Scenario(
             f"added_honest_endpoint_{name}",

@@ -79,6 +79,7 @@ class StoredBlockReader:
             else:
                 # This raises if the endpoints contradict each other, since nothing shows which is right.
                 best = replace(best, logs=merge_responses(best.logs, read.logs))
+                best.needs_peer_read |= read.needs_peer_read
         if best is None:
             raise error
         return replace(best, endpoint_indexes=served_indexes)

@@ -10,11 +10,9 @@ import random
 import time
 from collections.abc import Callable, Mapping, Sequence
 
-import msgspec
-
 from chainfill.metastore.coordinators import ProbeRequest
 from chainfill.model.config.model import ChainConfig
-from chainfill.rpc.calls import Call
+from chainfill.rpc.calls import PADDED_LATEST_TAG, Call
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.call_window import WINDOW_SECONDS, CallWindow
@@ -23,9 +21,7 @@ from chainfill.rpc.endpoints.rate_limiter import RateLimiter
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import build_header_call
 
-_PADDED_TAG = msgspec.Raw(b'"latest"'.ljust(2048))
-"""It fills a packet, as a query with many addresses does. A link may lose only such packets."""
-PROBE_CALLS = (build_header_call("latest"), Call("eth_getBlockReceipts", (_PADDED_TAG,)))
+PROBE_CALLS = (build_header_call("latest"), Call("eth_getBlockReceipts", (PADDED_LATEST_TAG,)))
 """The receipts only give the probe the size of a block, so an endpoint may lack them."""
 PROBE_TIMEOUT_SECONDS = 1.2
 MAX_PROBE_COUNT = 20

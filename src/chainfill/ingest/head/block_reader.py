@@ -35,6 +35,7 @@ from chainfill.ingest.head.unproven_blocks import ADVICE, UnprovenBlocks
 from chainfill.ingest.head.waiting_rules import MAX_TRACKED_BLOCKS, Defect, WaitingRules
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader
@@ -278,15 +279,16 @@ class BlockReader:
         block.verdict = other.verdict
         return other.verdict is not UNREAD
 
-    def _needs_peer_read(self, read: BlockRead) -> bool:
-        """On a chain that is known to have system logs, an endpoint is believed until it omits a log."""
+    def _needs_peer_read(self, read: BlockRead, logs: LogBatch) -> bool:
+        """The endpoint is believed until it omits a log, or adds one that the chain is not known to have."""
         client = self._client
         is_known = get_known_profile(client.definition.chain_id).has_logs_outside_root
+        has_outside_log = len(logs) > sum(len(block.logs) for block in read.blocks.values())
         return (
             client.has_peers
             and read.profile.has_logs_outside_root
             and read.request.required_level is AssuranceLevel.RECHECKED
-            and (not is_known or client.limits.has_omitted_logs)
+            and (client.limits.has_omitted_logs or (has_outside_log and not is_known))
         )
 
     async def _build_result(self, read: BlockRead) -> HeadLogs:
@@ -298,7 +300,7 @@ class BlockReader:
         needs_sample = _ends_without_log(read)
         needs_recheck = may_gain_logs or reason is not None
         flags = needed_receipts, lacks_receipts, needs_sample, read.is_slow, read.has_failed_query
-        return HeadLogs(logs, reason, needs_recheck, defective, *flags, self._needs_peer_read(read))
+        return HeadLogs(logs, reason, needs_recheck, defective, *flags, self._needs_peer_read(read, logs))
 
 
 def _check_log_count(request: HeadRequest, log_count: int) -> None:

@@ -141,7 +141,7 @@ class LocalPermitSource:
         return self.reachability[chain].list_suspect_nodes(self._loop.time())
 
     def get_response_age(self, chain: str, node: str) -> float:
-        """Return the seconds since any endpoint has answered a call of `node`."""
+        """Return the seconds since any endpoint has answered a large request of `node`."""
         return self._loop.time() - self.reachability[chain].response_times.get(node, -math.inf)
 
     def get_failure_age(self, chain: str, endpoint_index: int) -> float:

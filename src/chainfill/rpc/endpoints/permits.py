@@ -170,6 +170,8 @@ class ExchangeReport(Struct, omit_defaults=True, tag=0):
     batch_size: int = 0
     """Calls per HTTP request."""
     has_log_call: bool = False
+    lacks_large_request: bool = False
+    """None of `LARGE_REQUEST_BYTES` has got a response. A link may lose only those."""
     has_timed_out: bool = False
     failed_count: int = 0
     refused_count: int = 0

@@ -51,12 +51,14 @@ class Reachability:
         """By node."""
         self._cut_off_nodes: set[str] = set()
         self.response_times: dict[str, float] = {}
-        """By node, when any endpoint last answered one of its calls."""
+        """By node, when any endpoint last answered one of its large requests, such as a probe."""
 
     def record_report(self, node: str, report: ExchangeReport, now: float) -> None:
         is_cancelled = report.outcome is Outcome.CANCELLED
         if not report.call_count or (is_cancelled and report.latency < SUSPICION_SECONDS):
             return
+        if not (is_cancelled or report.lacks_large_request) and report.failed_count < report.call_count:
+            self.response_times[node] = now
         if report.refused_count:
             self._record_refusal(node, report, now)
         else:
@@ -72,7 +74,6 @@ class Reachability:
         for refusals in self._refusals.values():
             refusals.peer_times.pop(node, None)
         if report.refused_count < report.call_count:
-            self.response_times[node] = now
             self._refusals.pop(node, None)
             self._cut_off_nodes.discard(node)
             return
@@ -85,7 +86,6 @@ class Reachability:
         if report.outcome is Outcome.CANCELLED or report.failed_count >= report.call_count:
             self._outages.setdefault(node, _Outage(now, now)).failure_time = now
         else:
-            self.response_times[node] = now
             self._outages.pop(node, None)
             self._refusals.pop(node, None)
             self._cut_off_nodes.discard(node)

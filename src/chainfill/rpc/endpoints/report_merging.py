@@ -24,6 +24,7 @@ def is_mergeable(report: ExchangeReport) -> bool:
             method_counts=report.method_counts,
             batch_size=1,
             has_log_call=True,
+            lacks_large_request=report.lacks_large_request,
             latency=report.latency,
             query=report.query,
             served_ranges=report.served_ranges,
