@@ -33,6 +33,9 @@ It skips such a record. The background completion of that page still waits for i
 **A regression that a tester (a model) found.** The check of a returning source found a changed creation, and the removal of a false one was refused. That held the watermark of the *active* config below the block, for unrelated sources too.
 A pending config's unchecked blocks no longer count for that bound, since their marks hold that config back anyway.
 
+**A regression that CI found.** The repair of a returning source comes after its config's proposal, and from then on a repair counted for every source of that version, whose earlier parts are unknown.
+A consumer of another source got a needless rollback. It now counts only for the sources that can share a log with the repaired part. `test_source_that_returns_after_a_repair` shows it.
+
 ## The audit
 
 | What else acts on a loss | Finding |

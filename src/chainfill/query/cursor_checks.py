@@ -12,6 +12,7 @@ from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.refetched_rows import find_log_changes
 from chainfill.metastore.shared_logs import add_timestamp_changes
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.model.config.parts import can_share_logs
 from chainfill.query.cursors import Cursor
 from chainfill.query.positions import Position, translate_position
 from chainfill.query.selection import FilterT, Selection
@@ -31,8 +32,28 @@ def list_data_changes(state: ChainState, position: FeedPosition, version: str = 
     """
     changes = _list_feed_changes(state, position)
     proposal_changes = [item for item in changes if version in (item.versions or ())]
-    # The definition may have had other parts before it was proposed again.
-    return [*_list_repairs_and_reorgs(changes, are_parts_known=not proposal_changes), *proposal_changes]
+    data_changes = _list_repairs_and_reorgs(changes, are_parts_known=True)
+    if proposal_changes:
+        # The definition may have had other parts before it was proposed again.
+        data_changes = [
+            replace(item, sources=_find_possible_sources(state, item, version)) for item in data_changes
+        ]
+    return [*data_changes, *proposal_changes]
+
+
+def _find_possible_sources(state: ChainState, change: Change, version: str) -> frozenset[str] | None:
+    """Return the parts of `change`, and of each source of `version` that may have had one, or None."""
+    definition, rules = state.find_definition(version), state.match_rules
+    if definition is None or change.kind is not RecordKind.EVENTS or change.sources is None:
+        return None
+    if not rules.keys() >= {*change.sources, *(part.fingerprint for part in definition.parts.sources)}:
+        return None
+    sources = set(change.sources)
+    for source in definition.sources:
+        parts = {part.fingerprint for part in definition.list_parts(source)}
+        if any(can_share_logs(rules[part], rules[key]) for part in parts for key in change.sources):
+            sources |= {source.fingerprint, *parts}
+    return frozenset(sources)
 
 
 def list_incomplete_blocks(state: ChainState) -> list[Change]:
