@@ -28,6 +28,6 @@ The history is not hedged, since its state is not about to be pruned. There a wo
 Transaction fields were hedged too, and no longer are. A worker returns them in one message, so nothing tells a busy node from a bad link. They need no state, so a late worker only delays them. That is a known issue.
 
 **Checked.** In the tester's script with lost packets, 0.3 s blocks and 128 blocks of state, no sample of the 70 s trailed by more than 3 blocks.
-Before the chunks, with 0.9 s of delay, HTTP 403 or no connection, none trailed by more than one block of 1 s.
+With 0.9 s of delay or HTTP 403, none trailed by more than one block of 1 s.
 
 **Tests.** `tests/coordinator/test_call_hedge.py`.
