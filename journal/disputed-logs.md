@@ -51,6 +51,10 @@ The chain id replaces the option "if the chain's profile has system logs" above,
 So `added_endpoint_lacks_a_system_log_after_20_others` now has Polygon's chain id, and a twin on an unknown chain allows the stall.
 Without a root, an endpoint without receipts that omits a block's last log, whose bloom bits other logs set too, stalls the chain as one with receipts does. A settlement takes one more call to such an endpoint.
 
+**A hole, found by an independent tester (a model).** Once a chain had shown system logs, a false log of a listed transaction was neither refuted nor disputed, and was served as proven.
+With a root, any log outside it is now disputed alike. The three known chains still serve it, as does such a chain without a root: a listed system transaction may have logs that its receipt lacks.
+Left to try: a receipt that uses gas lies under the root, and could refute it. `test_log_of_a_listed_transaction_outside_the_root_needs_both_endpoints` has the fix and the expected failure.
+
 **New blocks** with a root needed [a fix of their own](bug-proof-hides-system-logs.md).
 
 **What remains.** A false system log is served on the three known chains, where a refusal would stall every pair of providers that differ in system logs. So is a false log beside an endpoint with neither receipts nor unfiltered queries:

@@ -167,6 +167,19 @@ def test_system_log_of_an_unknown_chain_needs_both_endpoints(log, other_logs, is
 
 
 @pytest.mark.parametrize(
+    "is_unknown_chain", [True, pytest.param(False, marks=mark_known_issue("journal/disputed-logs.md"))]
+)
+def test_log_of_a_listed_transaction_outside_the_root_needs_both_endpoints(is_unknown_chain):
+    shown, proven = build_batch([A, B]), build_batch([A])
+    readings = [
+        Reading(0, shown, disputes_system_logs=is_unknown_chain),
+        Reading(1, proven, disputes_system_logs=is_unknown_chain),
+        *(Reading(index, proven, PROVEN) for index in range(2)),
+    ]
+    check_expected(isinstance(settle_block(shown, readings, HEADER, True), Undecided), "it is served")
+
+
+@pytest.mark.parametrize(
     ("unfiltered_logs", "is_added"), [([A], False), ([A, SYSTEM], True), ([A, B], True), (None, True)]
 )
 def test_unfiltered_query_disputes_a_log_unless_it_has_the_log_or_skips_its_index(unfiltered_logs, is_added):

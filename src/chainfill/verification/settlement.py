@@ -14,7 +14,7 @@
 6. So does a log of an unlisted transaction that another endpoint lacks, unless the endpoint that shows it
    also shows the transactions before it. No header commits to a system transaction, so nothing refutes one.
 7. Even then it is kept only on a chain that is known to have system logs, as a state sync, or if the other
-   endpoint lacks further logs of the block.
+   endpoint lacks further logs of the block. The same holds for any log outside a reproduced root.
 """
 
 import math
@@ -40,7 +40,7 @@ DISPUTED_LOG_REASON = (
     "that log is false, `chainfill repair` removes it once no endpoint serves it"
 )
 UNLISTED_LOG_REASON = (
-    "only some endpoints serve a log of a transaction that its header does not list. If that is a true "
+    "only some endpoints serve a log to which its header does not commit. If that is a true "
     "system log, remove the endpoint that lacks it. Otherwise `chainfill repair` removes it once no endpoint "
     "serves it"
 )
@@ -212,10 +212,7 @@ def _has_disputed_system_log(
     """Tell whether rule 7 applies to one of `logs`. Those among `proven` are of ordinary transactions."""
     if header.transaction_count is None:
         return False
-    if proven is None:
-        is_system = ~_find_listed_positions(logs, header)
-    else:
-        is_system = (match_any_hash(logs, proven) < 0) & ~_find_listed_transactions(logs, header)
+    is_system = ~_find_listed_positions(logs, header) if proven is None else match_any_hash(logs, proven) < 0
     is_system &= ~find_state_sync_hashes(header, logs.transaction_hash.view(np.int64))
     system, ordinary = logs.take(is_system), logs.take(~is_system)
     shown = subtract_shown_logs(system, _subtract_readings(system, readings))
