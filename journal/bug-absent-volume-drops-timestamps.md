@@ -12,7 +12,7 @@
 | Probe the page's first block | Rejected. That may be block 0, which pruning spares, or a block that no row has |
 
 **My first version was a regression**, as another tester (a model) showed. It fetched nothing before that header, so a page that was really lost refused all of its blocks on a provider that had 97% of them, and every backup failed.
-After 5 s the later headers are now fetched from the top down. Queries read them from the recent timestamps, without the page. A backup lists a page whose repair was already pending, and exits with 3.
+After 5 s the later headers are now fetched from the top down, in steps of at most 30 s, so that the batch across the pruning boundary saves its served ones. Queries read them from the recent timestamps, without the page. A backup lists a page whose repair was already pending, and exits with 3.
 
 It had also asked only for the records that a config needs, so the same tester lost the timestamps of a removed source. All records count now, an unreadable one with its first block, until a `prune` removes it.
 

@@ -10,6 +10,8 @@ from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.repair.lost_objects import PASS_INTERVAL_SECONDS
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
+from chainfill.coordinator.maintenance.verification.levels import list_returning_sources
+from chainfill.metastore.chain_state import RETAINED_DEFINITIONS
 from chainfill.metastore.manifest import Change, ChangeReason, ProposeDefinition, SetUncheckedBlocks
 from chainfill.metastore.operations import (
     ChildSetChange,
@@ -167,3 +169,21 @@ def test_lost_object_is_forgotten_when_it_returns(virtual_loop):
         task.cancel()
 
     virtual_loop.run_until_complete(check_passes())
+
+
+@pytest.mark.parametrize(
+    "config_count",
+    [
+        RETAINED_DEFINITIONS,
+        pytest.param(RETAINED_DEFINITIONS + 1, marks=mark_known_issue("Its config is gone")),
+    ],
+)
+def test_source_that_was_served_without_a_recheck_is_known_when_it_returns(config_count):
+    definition = build_definition("Token")
+    state = create_state(definition, [build_record("events", EVENTS, 0, 19, 0b1, definition)])
+    for index in range(config_count):
+        activate_definition(state, build_definition(f"Other{index}"))
+
+    sources = list_returning_sources(state, replace(definition, required_assurance="rechecked"))
+
+    check_expected(bool(sources), "its pruned blocks get no waiver")

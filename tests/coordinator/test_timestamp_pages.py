@@ -132,10 +132,11 @@ async def test_lost_page_is_discarded_only_once_an_endpoint_has_served_its_first
     key, is_archive_added = leader.stored.state.timestamps.pages[0].blob.key, asyncio.Event()
     get_headers = leader.get_finalized_headers
     monkeypatch.setattr(driver, "FIRST_HEADER_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr(driver, "REPAIR_STEP_HEADER_COUNT", 1)
+    monkeypatch.setattr(driver, "LATER_HEADERS_TIMEOUT_SECONDS", 0.2)
 
     async def get_first_header(numbers, *arguments):
         if RARE_BLOCKS[0] in numbers:
+            await get_headers(numbers[1:], *arguments)
             await is_archive_added.wait()
         return await get_headers(numbers, *arguments)
 

@@ -58,6 +58,7 @@ MAX_RECENT_COUNT = 2 * PAGE_BLOCK_COUNT
 REPAIR_STEP_HEADER_COUNT = 256
 FIRST_HEADER_TIMEOUT_SECONDS = 5.0
 """Then the first header of a damaged page may be pruned, and its later ones are fetched meanwhile."""
+LATER_HEADERS_TIMEOUT_SECONDS = 30.0
 CONCURRENT_REPAIR_READS = 4
 
 
@@ -424,11 +425,13 @@ class TimestampDriver:
                 needed_blocks = await self._list_needed_blocks(records, page_range)
                 blocks = np.setdiff1d(needed_blocks, self._state.timestamps.recent.blocks)[::-1].tolist()
                 # A page that is pruned whole then costs one more waiting call.
-                for start, stop in pairwise(
-                    [0, *range(1, len(blocks), REPAIR_STEP_HEADER_COUNT), len(blocks)]
-                ):
-                    await self._fetcher.fetch_headers(blocks[start:stop], is_urgent=False)
-                return
+                bounds = [0, *range(1, len(blocks), REPAIR_STEP_HEADER_COUNT), len(blocks)]
+                with contextlib.suppress(TimeoutError):
+                    for start, stop in pairwise(bounds):
+                        # A batch with a pruned header saves its other ones only when it is cancelled.
+                        async with asyncio.timeout(LATER_HEADERS_TIMEOUT_SECONDS):
+                            await self._fetcher.fetch_headers(blocks[start:stop], is_urgent=False)
+                    return
 
     def _list_needed_records(self, page_range: BlockRange) -> list[ManifestEntry]:
         """Return those without timestamps that a config needs."""
