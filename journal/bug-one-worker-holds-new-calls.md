@@ -24,6 +24,8 @@ The history is not hedged, since its state is not about to be pruned. There a wo
 
 **A regression.** At first the leader sent all remaining calls at once. A second independent tester (a model) showed that on a node that executes 64 calls a second, they lengthened the queue that had caused the silence:
 `call_frontier` trailed by 16 blocks after 100 s, against 7 without the hedge. With the chunks it trailed by 7 against 8, and 4,600 of 6,340 executed calls were saved, against 4,500 of 6,323.
+The tester still saw 14 blocks in one run. That also happens without the hedge: at 62 to 65 calls a second, the lag after 80 s was 13 to 15 blocks in 1 of 8 runs with it and in 2 of 8 without, and otherwise 6 to 9.
+In both versions such a node executes 27 to 43% of its calls for no saved result. That was not traced.
 
 Transaction fields were hedged too, and no longer are. A worker returns them in one message, so nothing tells a busy node from a bad link. They need no state, so a late worker only delays them. That is a known issue.
 
