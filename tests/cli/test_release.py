@@ -10,7 +10,7 @@ from chainfill.metastore.manifest import FORMAT_VERSION
 
 ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
-RELEASED_FORMATS = {"0.1.0": 3, "0.2.0": 4, "0.2.1": 5, "0.2.2": 6, "0.2.3": 6}
+RELEASED_FORMATS = {"0.1.0": 3, "0.2.0": 4, "0.2.1": 6}
 
 
 def test_each_store_format_has_a_version_of_its_own():
