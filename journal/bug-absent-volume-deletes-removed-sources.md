@@ -1,7 +1,7 @@
 # Repairs deleted the events of removed sources
 
 **Found by** reading, after [the same loss above `end_block`](bug-records-above-end-block.md), and then shown on `chainfill run`.
-Three sources were removed and not pruned. The volume was absent for 112 s, during which a `backup --segments` reported its segments. All 22,293 events were gone when
+Three sources were removed and not pruned. The volume was absent for 112 s, during which a `backup --segments` reported its segments. All but 43 of their 22,293 events were gone when
 it returned, and the provider had pruned them, so the sources could not be added again.
 
 **Cause.** No task can fetch a removed source, so every repair dropped what it could not replace.
