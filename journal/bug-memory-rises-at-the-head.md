@@ -4,7 +4,7 @@
 
 ## An hour
 
-`python -m benchmarks.memory --blocks 220000 --events-per-block 3 --block-seconds 0.04 --hour-seconds 30` took 65 minutes with 0.2.2, on three shared cores. Private MiB, by tenths of the run:
+`python -m benchmarks.memory --blocks 220000 --events-per-block 3 --block-seconds 0.04 --hour-seconds 30` took 65 minutes with 0.2.1, on three shared cores. Private MiB, by tenths of the run:
 
 | Process | 1st | 3rd | 5th | 8th | 10th | Cause |
 |---|---|---|---|---|---|---|
