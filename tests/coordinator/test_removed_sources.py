@@ -10,9 +10,17 @@ from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.repair.lost_objects import PASS_INTERVAL_SECONDS
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
+from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.maintenance.verification.levels import list_returning_sources
 from chainfill.metastore.chain_state import RETAINED_DEFINITIONS
-from chainfill.metastore.manifest import Change, ChangeReason, ProposeDefinition, SetUncheckedBlocks
+from chainfill.metastore.manifest import (
+    Change,
+    ChangeReason,
+    ProposeDefinition,
+    SetSuspectRanges,
+    SetUncheckedBlocks,
+    SuspectRange,
+)
 from chainfill.metastore.operations import (
     ChildSetChange,
     FetchContext,
@@ -85,6 +93,21 @@ def test_repair_of_a_range_marks_removed_sources_and_keeps_their_rows(command_id
     assert state.get_watermark(state.definition) == 4
     repair_unchecked_blocks(state)
     assert state.get_watermark(state.definition) == 19
+
+
+def test_source_that_returns_during_the_repair_of_a_finding_is_not_served_unrepaired():
+    state = create_reduced_state("Child")
+    suspect_range = SuspectRange(0, 19, is_incomplete=True)
+    state.apply(state.sequence + 1, [SetSuspectRanges(frozenset({suspect_range}), 0)])
+    (ranges := SuspectRanges("test", state, tracker := RepairTracker(state), list)).resume_repairs()
+    tracker.start_attempt("attempt", record := state.records["EVENTS 0"])
+    tracker.record_success(tracker.attempts.pop("attempt"), record.remove_sources({CHILD, GRANDCHILD}))
+    state.apply(state.sequence + 1, ranges.decide_progress())
+    assert state.get_watermark(state.definition) == 9
+
+    activate_definition(state, DEFINITION)
+
+    assert state.get_watermark(state.definition) is None
 
 
 def test_corrected_rows_mark_removed_sources_in_the_same_entry():

@@ -116,6 +116,11 @@ class SuspectRanges:
         first_block = max(saved.first_pending_block, self._get_first_incomplete_block(ranges))
         first_block = min(first_block, self._tracker.get_first_inconsistent_block())
         first_block = min([first_block, *(blocks.first_block for blocks in creations)])
+        if first_block > saved.first_pending_block:
+            # A removed source may return before the repair ends, when the watermark has passed its blocks.
+            for blocks in list_due_ranges(self._state, ranges):
+                if blocks.is_incomplete:
+                    marks += self._tracker.list_unchecked_marks(self._resume_request(blocks))
         ranges.update(creations)
         update = SetSuspectRanges(frozenset(ranges), first_block, self._export_progress(ranges))
         return marks if update == saved else [*marks, update]

@@ -268,16 +268,22 @@ class RepairTracker:
 
         No task can fetch a removed source, and a later config must not serve its wrong rows.
         """
-        state, pending = self._state, self._pending[request]
-        self.cancel_request(request)
         if request.object_key is not None:
+            self.cancel_request(request)
             self.lost_objects.add_object(request.object_key)
             return []
+        marks = self.list_unchecked_marks(request)
+        self.cancel_request(request)
+        return clear_checked_blocks(self._state, request) + marks
+
+    def list_unchecked_marks(self, request: RepairRequest) -> list[SetUncheckedBlocks]:
+        """Return the operations that mark the pending blocks of removed sources."""
+        state, pending = self._state, self._pending[request]
         fingerprints_by_range: defaultdict[BlockRange, set[str]] = defaultdict(set)
         for kind, fingerprint in product(RecordKind, find_unused_fingerprints(state)):
             for blocks in pending.get_blocks(kind, fingerprint):
                 fingerprints_by_range[blocks].add(fingerprint)
-        marks = clear_checked_blocks(state, request)
+        marks: list[SetUncheckedBlocks] = []
         for blocks, fingerprints in sorted(fingerprints_by_range.items()):
             marks += mark_removed_sources(state, fingerprints, *blocks)
         return marks
