@@ -194,3 +194,5 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Figures that docs/performance.md no longer has](superseded-figures.md)
 - [The time that the tests take](test-time.md)
 - [Campaigns of the new verification](verification-campaigns.md)
+- [The full size after the bug fixes](full-size-after-the-fixes.md)
+- [The account of 0.2.1](account-of-0-2-1.md)
