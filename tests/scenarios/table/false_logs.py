@@ -32,6 +32,7 @@ from tests.scenarios.scenario import (
     Outcome,
     Scenario,
 )
+from tests.scenarios.table.late_evidence import OUTAGES
 
 FALSE_BLOCK = 205
 CHAIN = Chain(400, own=range(7, 400, 10), other=range(5, 400, 10), child=[153, 253, 303])
@@ -299,6 +300,24 @@ ROWS = [
         )
         for name, chain, variants, fault, other_faults in CONTRADICTIONS
         for is_new in (False, True)
+    ),
+    *(
+        Scenario(
+            f"dispute_outlasts_an_outage_of_the_honest_endpoint{suffix}",
+            STALLED,
+            [add_log(SYSTEM_LOGS["system_event"])],
+            replace(CHAIN, system=range(3, 400, 10)),
+            variants=WITH_ROOT,
+            other_endpoints=[Endpoint(When(is_down, OUTAGES["errors"]))],
+            chain_options=RECHECK_REQUIRED,
+            restart_delays=restart_delays,
+            min_hold_seconds=40,
+            timeout_seconds=60,
+        )
+        for suffix, restart_delays, is_down in (
+            ("", (), lambda call: 5 < call.seconds < 17),
+            ("_and_a_restart", (17,), lambda call: 15 < call.seconds < 35),
+        )
     ),
     *(
         Scenario(

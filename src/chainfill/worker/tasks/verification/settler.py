@@ -148,16 +148,19 @@ class BlockSettler:
         is_branch_new = _get_block_hash(stored) != log_hash
 
         profiles = (client.limits.profile for client in self._clients.values())
+        has_logs_outside_root = any(profile and profile.has_logs_outside_root for profile in profiles)
         settled = settle_block(
-            LogBatch.empty() if is_branch_new else stored,
-            readings,
-            header,
-            any(profile and profile.has_logs_outside_root for profile in profiles),
+            LogBatch.empty() if is_branch_new else stored, readings, header, has_logs_outside_root
         )
         if isinstance(settled, Undecided):
             return settled
-        if not settled.is_proven and settled.endpoint_count < self._task.disputed_blocks.get(number, 0):
+        is_decided_by_root = settled.is_proven and not has_logs_outside_root
+        if not is_decided_by_root and settled.endpoint_count < self._task.disputed_blocks.get(number, 0):
             return Undecided(ABSENT_ENDPOINT_REASON)
+        # A new leader knows only the block's mark, and no root decides about a log outside it.
+        proven = [item.logs for item in readings if isinstance(item.verdict, Proven)]
+        if lacks_witness and proven and subtract_shown_logs(settled.logs, proven[0]):
+            return Undecided(ABSENT_ENDPOINT_REASON, settled.endpoint_count + 1)
         # The stored logs may be from the absent endpoint, or from its receipts.
         if (
             self._is_other_endpoint_absent(number, routes)
