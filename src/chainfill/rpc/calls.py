@@ -32,6 +32,9 @@ class Call(NamedTuple):
         return "blockHash" in query or query.get("fromBlock") == query.get("toBlock")
 
 
+PADDED_HEAD_CALL = Call("eth_getBlockByNumber", (PADDED_LATEST_TAG, False))
+
+
 @dataclass(frozen=True, slots=True)
 class CallResult:
     value: Any = None

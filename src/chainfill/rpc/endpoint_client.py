@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.anchored_calls import read_header
+from chainfill.rpc.calls import PADDED_HEAD_CALL
 from chainfill.rpc.endpoints.observations import (
     ChainIdCheck,
     FinalizedBlock,
@@ -53,7 +54,7 @@ TIMEOUT_GROWTH = 6
 RECENT_HEAD_SECONDS = 30.0
 PAUSE_MESSAGE = "it is rate-limited, and its Retry-After has not passed"
 
-_HEAD_CALL = build_header_call("latest")
+_HEAD_CALLS = (build_header_call("latest"), PADDED_HEAD_CALL)
 _LOG_METHODS = ("eth_getLogs", "eth_getBlockReceipts")
 BLOCK_INDEPENDENT_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.TIMEOUT)
 _RETRIED_OUTCOMES = frozenset(
@@ -173,7 +174,7 @@ class EndpointClient:
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
                 results[index] = result
-                if calls[index] == _HEAD_CALL and (head := read_header(result, 0)):
+                if calls[index] in _HEAD_CALLS and (head := read_header(result, 0)):
                     self._record_head(head, start_time)
                 if result.failure and result.failure.outcome in _RETRIED_OUTCOMES and not is_final(result):
                     retried.append(index)

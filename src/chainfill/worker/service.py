@@ -38,7 +38,7 @@ from chainfill.protocol import (
     VerificationTask,
     list_endpoint_labels,
 )
-from chainfill.rpc.calls import PADDED_LATEST_TAG, Call
+from chainfill.rpc.calls import PADDED_HEAD_CALL
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.request_context import redact_endpoints
@@ -324,9 +324,7 @@ class Worker:
             for index in range(len(chain.endpoints) if chain.definition.name == chain_name else 0):
                 if (key, index) not in self._probes or self._probes[key, index].done():
                     client = EndpointClient(chain, self._resources.transport, self._link, index)
-                    self._probes[key, index] = self._group.create_task(
-                        client.call([Call("eth_getBlockByNumber", (PADDED_LATEST_TAG, False))])
-                    )
+                    self._probes[key, index] = self._group.create_task(client.call([PADDED_HEAD_CALL]))
 
     def _shed_tasks(self, chain_key: str, task_count: int) -> None:
         """Stop the `task_count` tasks that give back the most calls."""
