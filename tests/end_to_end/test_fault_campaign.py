@@ -1,10 +1,14 @@
 """The provider fault campaign tells its outcomes apart."""
 
 import importlib
+import subprocess
+import sys
 from argparse import Namespace
 from pathlib import Path
 
 import pytest
+
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 pytestmark = pytest.mark.slow
 
@@ -73,3 +77,12 @@ def test_shard_boundary_is_exact_under_a_cap_that_drops_inner_logs(monkeypatch):
     seed, options = 440192181, Namespace(runs=1, timeout=20, executable=None, output_directory=None)
 
     assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"
+
+
+@mark_known_issue("No hash is confirmed, and the ranges are fetched again without a stall_reason")
+def test_backfill_ends_although_a_batch_limit_is_worded_like_pruning():
+    command = [sys.executable, "-m", "benchmarks.virtual_faults", "--runs=1", "--seed=57440724"]
+    output = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True).stdout
+
+    check_expected("seed 57440724 wrongly_stalled" not in output, output)
+    assert "seed 57440724 right " in output

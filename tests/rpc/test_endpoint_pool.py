@@ -19,6 +19,7 @@ from chainfill.rpc.endpoints.permits import (
     QueryShape,
 )
 from chainfill.rpc.endpoints.pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
+from tests.harness.known_issues import KnownIssueError, mark_known_issue
 from tests.rpc.fake_provider import DEFINITION
 
 
@@ -400,3 +401,14 @@ def test_endpoint_that_returns_beside_its_successor_answers_for_the_blocks_that_
         saved_state, pool = pool.export_state(), create_pool(*paths)
         pool.import_state(saved_state, 0.0)
     assert [trust.admission.served_blocks for trust in pool.list_trust_states("test")] == [(0, 99)] * 2
+
+
+@mark_known_issue("A query of the head can outlive its term")
+def test_request_can_be_cancelled_after_its_chain_was_removed():
+    driver = Driver(build_chain())
+    ticket = driver.enqueue()
+    driver.pool.remove_chain("test")
+    try:
+        driver.pool.cancel("test", ticket)
+    except KeyError as error:
+        raise KnownIssueError(f"cancel raised {error!r}") from error
