@@ -79,3 +79,16 @@ The planted bug fetches one saved record again, after the restart or at the `app
 | The backup beside such a record became a strict expected failure | **Weaker**, for the same reason | |
 | `apply --wait` in `test_repair_isolation.py` | The form of 0.2.0 again | |
 | The shared set-up and the second patched limit in `status_cases.py`, a renamed test, and a parameter of `run_repair` | No assertion has changed | |
+
+## The last changes, read by other models
+
+| Edit | Verdict |
+|---|---|
+| `test_deep_reorg_evidence.py` reads block 2,468, where 0.2.0's read 2,975 | **Weaker**: blocks just below finality are now refused while the only node syncs again |
+| The rows `added_endpoint_lacks_a_system_log_*` use Polygon's chain id | **Weaker**: on an unknown chain they now stall, which a twin allows. That is the price of [refusing false system logs](disputed-logs.md) |
+| The row of a single omission pins which endpoint fetches | Narrower. It had passed by its seed, and the other half is now a strict expected failure |
+| The long outage beside a pending config | Stricter in its outcome, but with a configured rate. A learned rate is not tested there |
+| `test_pending_lag_limit.py` | Its lower bound fell from 500 blocks to 100, with an expected failure at 400 |
+| The rate limiter's share of refused calls; `test_call_delegation.py`; `test_finality.py`; the promise checker's planted zones and its choice of a child | As strict or stricter |
+| `test_calls.py` checks the sound endpoint's health; `test_unneeded_blocks.py` its watermark | Restored |
+| The operator model, the hanging repair's status, and the tests of lost objects, timestamp pages and deep reorgs that changed with [keeping removed sources](bug-absent-volume-deletes-removed-sources.md) | No verdict of a second reader |
