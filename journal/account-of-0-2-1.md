@@ -122,6 +122,15 @@ The first three seeds, 57441433, 57440453 and 57440724 end the same way at d5129
 - `make demo` in a fresh clone, and `chainfill demo` from a wheel and from a git URL, each had exact digests of 5.5 million events.
 - [At full size](full-size-after-the-fixes.md), the backfill was exact, also when its leader lost its power. That was before most of the last fixes.
 
+### The suite
+
+It ran four times beside other load. The first two runs found two regressions and [a planted bug that could have no effect](bug-planted-bug-has-no-effect.md), which are fixed, and the third passed.
+
+**One test still fails by chance**: `test_crash_recovery.py` with `run`, in the fourth run and in 4 of 50 repetitions under load. After the restart, 34 to 75 saved events are served again, where it allows 30.
+In the two failures that were examined, they lay within about 180 blocks of the ends of a saved range, and the test exempts 64. The likely cause is the [look-ahead of the neighbouring tasks](anchored-gaps.md). The digests were exact. The bound is unchanged.
+
+The promise checker's `operate` has no verdict for this release. Two runs ended in its set-up, which drew a creation for which no false child can appear. One of the two cases is fixed; it can still draw that of a factory.
+
 ## Fixed
 
 ### Saved data was lost, or could never be fetched
